@@ -36,7 +36,6 @@ type Client struct {
 	addr    string
 	options []nats.Option
 	started struct{ log, start uint64 } // the latest that it has seen; guarded by turn
-	silent  silences                    // likewise
 	routes  atomic.Bool                 // Route has been called
 
 	mu         sync.Mutex
@@ -247,7 +246,7 @@ func (c *Client) redial() {
 		return
 	}
 	time.Sleep(redialDelay)
-	l, err := dial(c.ctx, c.addr, c.options, &c.silent)
+	l, err := dial(c.ctx, c.addr, c.options)
 	if err == nil {
 		err = l.try(func() error { return c.testify(l) })
 	}

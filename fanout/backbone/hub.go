@@ -32,8 +32,12 @@ func (c *Client) NewHub(ctx context.Context, format func(fanout.Message) []byte)
 func (c *Client) findRouter(l *link) (found *nats.Msg, err error) {
 	for found == nil && err == nil {
 		err = l.try(func() (err error) {
-			found, err = l.nc.RequestWithContext(l.ctx, findSubject, nil)
-			if errors.Is(err, nats.ErrNoResponders) && c.routes.Load() {
+			routers, err := l.newInquiry(findSubject, nil)
+			if err != nil {
+				return err
+			}
+			defer routers.close()
+			if found, err = routers.ask(); errors.Is(err, nats.ErrNoResponders) && c.routes.Load() {
 				time.Sleep(redialDelay)
 				return nil
 			}
@@ -60,15 +64,15 @@ func (c *Client) feed(l *link, hub *fanout.Hub) error {
 		return err
 	}
 	// A router answers every request, and there is one every pollInterval.
-	silence := time.AfterFunc(linkTimeout, l.cancel)
-	defer silence.Stop()
+	silence := l.watch.begin(linkBeats)
+	defer silence.end()
 	hub.Reset()
 	var count numbering
 	heard := time.Now()
 	for poll := time.Tick(pollInterval); err == nil; {
 		select {
 		case m := <-batches:
-			if silence.Reset(linkTimeout); time.Since(heard) > pollInterval*3/2 {
+			if silence.renew(); time.Since(heard) > pollInterval*3/2 {
 				hub.Late()
 			}
 			heard = time.Now()

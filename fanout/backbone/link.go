@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	// linkTimeout is how long the server may take over anything.
+	// linkTimeout is how long the server may be silent; see watch.go.
 	linkTimeout = 2 * time.Second
 
 	// memberLag is about how long a cluster's other members take to follow its leader.
@@ -37,18 +38,19 @@ const (
 // failure breaks it, so the server gets what was sent on it in order and with
 // nothing missing from the middle.
 type link struct {
-	ctx      context.Context // ends when the link breaks
-	cancel   context.CancelFunc
-	dialer   nats.CustomDialer // the caller's, if it has given one
-	door     door.Dialer
-	silences *silences // its client's, if it has one
-	secure   bool      // TLS will say who answers
-	nc       *nats.Conn
-	tenure   tenure
-	js       jetstream.JetStream
-	stream   jetstream.Stream
-	log      uint64  // the stream's identity when the link was made
-	clock    reading // and the log's time
+	ctx    context.Context // ends when the link breaks
+	cancel context.CancelFunc
+	dialer nats.CustomDialer // the caller's, if it has given one
+	door   door.Dialer
+	race   *race // that it was dialled in
+	watch  *watch
+	secure bool // TLS will say who answers
+	nc     *nats.Conn
+	tenure tenure
+	js     jetstream.JetStream
+	stream jetstream.Stream
+	log    uint64  // the stream's identity when the link was made
+	clock  reading // and the log's time
 
 	embedded bool      // it has proved the secret, so Start runs it: on one server, which syncs, and sheds nothing
 	monitors *monitors // of any other
@@ -58,12 +60,12 @@ type link struct {
 	unstored         *semaphore.Weighted // bytes on their way to a NATS of your own, which no look at its size shows
 }
 
-func dial(ctx context.Context, addr string, options []nats.Option, silent *silences) (*link, error) {
-	l := newLink(ctx, addr)
+func dial(ctx context.Context, addr string, options []nats.Option) (*link, error) {
+	l, err := connectAny(ctx, addr, options)
+	if err != nil {
+		return nil, err
+	}
 	return l, l.try(func() (err error) {
-		if err := silent.connect(l, addr, options); err != nil {
-			return err
-		}
 		if err := checkConnected(l.nc); err != nil {
 			return err
 		}
@@ -84,11 +86,10 @@ func dial(ctx context.Context, addr string, options []nats.Option, silent *silen
 // for a server that is not there yet, but not for one that refuses. The connection ends with ctx.
 func Connect(ctx context.Context, addr string, options ...nats.Option) (*nats.Conn, error) {
 	for ticks := time.Tick(redialDelay); ; {
-		l := newLink(ctx, addr)
-		err := l.connect(addr, options)
+		l, err := connectAny(ctx, addr, options)
 		if err == nil {
 			return l.nc, nil
-		} else if l.cancel(); refused(err) {
+		} else if refused(err) {
 			return nil, err
 		}
 		select {
@@ -99,11 +100,15 @@ func Connect(ctx context.Context, addr string, options ...nats.Option) (*nats.Co
 	}
 }
 
-func newLink(ctx context.Context, addr string) *link {
-	l := &link{unstored: semaphore.NewWeighted(roomInterval), secure: strings.Contains(addr, "tls://") || strings.Contains(addr, "wss://")}
+func newLink(ctx context.Context, addr string, r *race) *link {
+	l := &link{race: r, watch: &watch{waits: map[*wait]struct{}{}}, unstored: semaphore.NewWeighted(roomInterval), secure: strings.Contains(addr, "tls://") || strings.Contains(addr, "wss://")}
 	l.door.Secret = givenSecret(nil)
 	l.door.Strict = len(l.door.Secret) > 0 && !MayBeOwnNATS(addr)
 	l.ctx, l.cancel = context.WithCancel(ctx)
+	go func() {
+		defer l.cancel()
+		l.watch.run(l.ctx)
+	}()
 	return l
 }
 
@@ -117,6 +122,7 @@ func (l *link) connect(addr string, options []nats.Option) (err error) {
 	if errors.As(err, new(*url.Error)) { // which would quote the password
 		return unfit("its address is not a URL. In a password, write / as %%2F, and likewise , # ? and %%")
 	}
+	l.watch.connected(l.nc)
 	return err
 }
 
@@ -142,14 +148,24 @@ func (l *link) wrapDialer(o *nats.Options) error {
 // Dial ties the socket's life to the link's, which frees a writer that is
 // stuck on a silent server.
 func (l *link) Dial(network, addr string) (net.Conn, error) {
-	var raw net.Conn
-	err := l.ctx.Err()
-	if err == nil {
-		err = l.silences.admit(addr)
+	if err := l.ctx.Err(); err != nil {
+		return nil, err
 	}
+	answered, err := l.race.take(addr)
 	if err != nil {
 		return nil, err
-	} else if l.dialer == nil {
+	}
+	conn, err := l.open(network, addr)
+	if err != nil {
+		answered()
+		return nil, err
+	}
+	return &watchedConn{conn, l.watch, sync.OnceFunc(answered)}, nil
+}
+
+func (l *link) open(network, addr string) (_ net.Conn, err error) {
+	var raw net.Conn
+	if l.dialer == nil {
 		raw, err = new(net.Dialer).DialContext(l.ctx, network, addr)
 	} else {
 		raw, err = l.dialer.Dial(network, addr)
@@ -166,9 +182,17 @@ func (l *link) Dial(network, addr string) (net.Conn, error) {
 	return conn, err
 }
 
+// await begins the wait for an answer of the log's.
+func (l *link) await() *wait {
+	if l.embedded {
+		return l.watch.begin(embeddedBeats)
+	}
+	return l.watch.begin(linkBeats)
+}
+
 // try breaks the link if op fails or is late.
 func (l *link) try(op func() error) error {
-	defer time.AfterFunc(linkTimeout, l.cancel).Stop()
+	defer l.await().end()
 	err := op()
 	if err != nil {
 		l.cancel()
@@ -224,8 +248,8 @@ func (l *link) publish(ctx context.Context, pubs []keyed) (stored []*jetstream.P
 	if err := l.checkRoom(pubs); err != nil {
 		return nil, err
 	}
-	late := time.AfterFunc(linkTimeout, l.cancel)
-	defer late.Stop()
+	late := l.await()
+	defer late.end()
 	acks := make([]jetstream.PubAckFuture, len(pubs))
 	for i, p := range pubs {
 		// NATS's own retries could overtake the rest of the pipeline.
@@ -238,7 +262,7 @@ func (l *link) publish(ctx context.Context, pubs []keyed) (stored []*jetstream.P
 		select {
 		case ack := <-acks[len(stored)].Ok():
 			stored = append(stored, ack)
-			late.Reset(linkTimeout)
+			late.renew()
 		case err := <-acks[len(stored)].Err():
 			return stored, err
 		case <-poll:
@@ -247,7 +271,7 @@ func (l *link) publish(ctx context.Context, pubs []keyed) (stored []*jetstream.P
 				continue
 			} else if now, err := l.head(); err == nil && now > head {
 				head = now
-				late.Reset(linkTimeout)
+				late.renew()
 			}
 		case <-ctx.Done():
 			return stored, nil
@@ -269,34 +293,34 @@ func (l *link) fetch(after uint64) ([]fanout.Message, error) {
 	return page, err
 }
 
-func (l *link) fetchRaw(after uint64) (page []*nats.Msg, err error) {
-	inbox, err := l.nc.SubscribeSync(l.nc.NewInbox())
+func (l *link) fetchRaw(after uint64) ([]*nats.Msg, error) {
+	for {
+		page, err := l.fetchOnce(after)
+		if len(page) > 0 || err != nil {
+			return page, err
+		}
+		time.Sleep(memberLag) // a member is behind. Breaking the link would end every hub's session
+	}
+}
+
+// fetchOnce returns nothing if the member that answers has nothing.
+func (l *link) fetchOnce(after uint64) (page []*nats.Msg, err error) {
+	request := fmt.Appendf(nil, `{"seq":%d,"batch":%d,"max_bytes":%d}`, after+1, fetchMessages, fetchBytes)
+	members, err := l.newInquiry("$JS.API.DIRECT.GET."+streamName, request)
 	if err != nil {
 		return nil, err
 	}
-	defer inbox.Unsubscribe() //nolint:errcheck // fails only on a broken link
-	request := fmt.Appendf(nil, `{"seq":%d,"batch":%d,"max_bytes":%d}`, after+1, fetchMessages, fetchBytes)
-	ask := func() error { return l.nc.PublishRequest("$JS.API.DIRECT.GET."+streamName, inbox.Subject, request) }
-	if err := ask(); err != nil {
-		return nil, err
-	}
-	for {
-		reply, err := inbox.NextMsgWithContext(l.ctx)
-		if err != nil {
-			return nil, err
-		}
+	defer members.close()
+	reply, err := members.ask()
+	for ; err == nil; reply, err = members.next() {
 		switch status := reply.Header.Get("Status"); {
 		case reply.Header.Get(nats.JSSequence) != "":
 			page = append(page, reply)
-		case status == "204" && len(page) > 0: // end of batch
+		case status == "204" && len(page) > 0, status == "404": // the end of the batch
 			return page, nil
-		case status == "404": // a member is behind. Breaking the link would end every hub's session
-			time.Sleep(memberLag)
-			if err := ask(); err != nil {
-				return nil, err
-			}
 		default:
 			return nil, fmt.Errorf("NATS answers a fetch with status %q", status)
 		}
 	}
+	return nil, err
 }
