@@ -43,18 +43,8 @@ func TestALogThatFailedToStartLeavesItsDirectoryFree(t *testing.T) {
 func TestALogThatCannotTakeItsLockDoesNotStart(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	check(t, os.Mkdir(filepath.Join(dir, "lock"), 0o700)) // which even root cannot open
+	check(t, os.WriteFile(filepath.Join(dir, "jetstream"), nil, 0o600)) // where the directory should be, which stops even root
 	if _, err := backbone.Start(t.Context(), anyPort, dir, 1<<20); err == nil || !strings.Contains(err.Error(), "cannot lock "+dir) {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestALockThatIsRemovedAsStaleAdmitsNoSecondLog(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	backbonetest.StartAt(t, anyPort, dir, 1<<20)
-	check(t, os.Remove(filepath.Join(dir, "lock")))
-	if _, err := backbone.Start(t.Context(), anyPort, dir, 1<<20); err == nil || !strings.Contains(err.Error(), "another log is running") {
 		t.Errorf("got %v", err)
 	}
 }

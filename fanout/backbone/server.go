@@ -37,9 +37,6 @@ const (
 	findSubject    = "fanout.router"
 	brokenSubject  = "fanout.broken"
 
-	// embeddedKey, in the stream's metadata, tells the last release's clients that Start runs it. Others know by its proof of the secret.
-	embeddedKey = "fanout.embedded"
-
 	// duplicateWindow is how long the server remembers a publication's ID.
 	duplicateWindow = 5 * time.Minute
 )
@@ -167,7 +164,7 @@ func (s *Server) setUp(ctx context.Context, in *instance) (err error) {
 	if err := createStream(ctx, in.local, func(c *jetstream.StreamConfig) {
 		retention := cmp.Or(s.retention, storedRetention(*c), DefaultRetention)
 		setRoom(c, retention, s.ceiling(in.nats, retention))
-		if c.Metadata[embeddedKey] = "true"; doubt != "" {
+		if doubt != "" {
 			c.Metadata[identityKey] = newIdentity()
 		}
 	}); err != nil {

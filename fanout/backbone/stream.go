@@ -79,7 +79,6 @@ func grow(c *jetstream.StreamConfig, retention int64, replicas int) {
 	retention = cmp.Or(retention, DefaultRetention)
 	setRoom(c, retention, 2*retention)
 	c.Replicas = max(c.Replicas, replicas)
-	delete(c.Metadata, embeddedKey)
 }
 
 // storedRetention is zero for a stream that has never been given one.

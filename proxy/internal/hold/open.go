@@ -166,7 +166,6 @@ func (p *Proxy) resumeSocket(ws *relayws.Conn) {
 		if s.plan, err = s.restore(saved.Plan); err != nil {
 			return nil, err
 		}
-		saved.Positions = append(saved.Positions, s.rejoined(saved.Plan.Joins)...)
 		s.serve(p, c, saved)
 		return s, nil
 	})

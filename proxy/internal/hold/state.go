@@ -32,9 +32,6 @@ func (s state) marshal() ([]byte, error) {
 
 func (p *Proxy) parseState(saved []byte) (s state, err error) {
 	text, _, err := format.Unwrap(saved)
-	if err != nil { // the last release saved most connections as version 1, which has the same fields
-		text, _, err = layer.Format{Name: format.Name, Version: 1}.Unwrap(saved)
-	}
 	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}
