@@ -17,20 +17,24 @@
 **Still open.** A hook is any command. One that does nothing, and one that has some other machine cut the host's power in an hour, look the same to the roll and to the host until then.
 So no wait is long enough. These were weighed again after 0.2.0:
 
-| rule | why it lost |
+| rule | verdict |
 |---|---|
-| Refuse a roll that says neither | It closes V15. But 0.2.0 documents such a roll, and it would fail for everybody, though with `relay-drain.service` a late reboot costs no client |
-| Refuse it only for a host without `relay-drain.service` | That is every host of the lab, and every host without systemd. Their rolls that do not reboot would all stop |
-| Undrain such a host, but do not refill it | The next host's drain fills it, so this helps only a roll of one host |
+| Refuse every roll that says neither | It closes V15. But 0.2.0 documents such a roll, and it would fail for everybody, though with `relay-drain.service` a late reboot costs no client |
+| Undrain a host that has not booted, but do not refill it | The next host's drain fills it, so this helps only a roll of one host |
+| Refuse only to refill a host that has not booted, and that no shutdown drains | Chosen. The package's hosts roll as before, and the others are told which flag to add |
 
-`known_late_reboot_test.go` shows it.
+**Wrong guess.** We first dropped the last rule, believing that it would stop every roll in the lab, which has no systemd. A trial by hand showed that the lab's daemons claim to be drained at shutdown.
+
+**Test.** `TestARollMustBeToldOfRebootsToRefillAHostThatNoShutdownDrains`.
+
+**What remains** is a late reboot that skips the shutdown of a host that has the unit: a power cycle, or `reboot -f`. The lab's `kill` is one. `known_late_reboot_test.go` shows it.
 
 ## V42: the far side of a hook that was ended
 
 A roll that is killed, or whose hook times out, cannot end the far side of its `ssh`. The resumed roll ran the hook again, which may have found nothing to do, and refilled the host before the first one rebooted it.
 
 **Fix.** Here the roll knows that it does not know. Before a hook starts, the turn records the host's boot, and forgets it only when the hook ends by itself. A timeout, a signal and `ssh`'s status 255 do not count.
-If the host is still in that boot, no shutdown would drain it, and the operator has said nothing of reboots, it stays drained and the roll fails with the remedy.
+If the host is still in that boot, and the operator has said nothing of reboots, it stays drained and the roll fails with the remedy.
 
 **What lost.** To demand a boot would keep a roll whose hook never reboots from being resumed (P57). To look for the far side fails since the daemons' sandbox hides other users' processes, and one that lingers may be a server that the hook has started.
 

@@ -34,7 +34,8 @@ the gateways that were patched last get their share of the connections back.
 
 The hook runs here, in sh, with $RELAY_HOST and $RELAY_HOST_ADDR set. It must be safe
 to run twice. If it can return before the host has gone down to reboot, add --reboots. If it
-cannot, --reboots=false spares each host a wait to see whether it does go down.
+cannot, --reboots=false spares each host a wait to see whether it does go down. One of the
+two is needed for a host without relay-drain.service, and after a hook that was cut short.
 
 A failure or Ctrl-C stops the roll, and the same command resumes it.`,
 		Example: `  relay roll --parallel 25 --reboots --exec 'ssh $RELAY_HOST_ADDR "apt-get -y upgrade && shutdown -r +0"'`,

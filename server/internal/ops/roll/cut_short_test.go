@@ -19,17 +19,16 @@ func (r *rig) sayNothingOfReboots(exposed bool) {
 // The first hook stands for an ssh whose far side runs on, and may yet reboot gw1.
 func TestAResumedRollLeavesAHostEmptyForTheFarSideOfAHookThatWasEnded(t *testing.T) {
 	for name, c := range map[string]struct {
-		first          string
-		exposed, stays bool
+		first string
+		stays bool
 	}{
-		"it timed out":              {"sleep 60", true, true},
-		"its connection broke":      {"exit 255", true, true},
-		"it failed by itself":       {"exit 1", true, false},
-		"a shutdown would drain it": {"sleep 60", false, false},
+		"it timed out":         {"sleep 60", true},
+		"its connection broke": {"exit 255", true},
+		"it failed by itself":  {"exit 1", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, "[ -e gw1 ] || "+c.first)
-			if r.sayNothingOfReboots(c.exposed); strings.HasPrefix(c.first, "sleep") {
+			if r.sayNothingOfReboots(false); strings.HasPrefix(c.first, "sleep") {
 				r.HookTimeout = 100 * time.Millisecond
 			}
 			if _, err := r.run(); err == nil {
@@ -47,5 +46,17 @@ func TestAResumedRollLeavesAHostEmptyForTheFarSideOfAHookThatWasEnded(t *testing
 				t.Errorf("gw1 is %s though no reboot can come, and the roll ended with: %v", r.state("gw1"), err)
 			}
 		})
+	}
+}
+
+func TestARollMustBeToldOfRebootsToRefillAHostThatNoShutdownDrains(t *testing.T) {
+	r := start(t, "true")
+	r.sayNothingOfReboots(true)
+	if _, err := r.run(); err == nil || r.state("gw1") == "serving" || !strings.Contains(r.said(), "--reboots=false") {
+		t.Fatalf("gw1 is %s, and the roll ended with: %v", r.state("gw1"), err)
+	}
+	r.RebootsUnsaid = false
+	if _, err := r.run(); err != nil || r.state("gw1") != "serving" || len(r.hooks()) != 1 {
+		t.Errorf("gw1 is %s after the hooks %v, and the roll ended with: %v", r.state("gw1"), r.hooks(), err)
 	}
 }

@@ -81,8 +81,22 @@ func (t *turn) examine(ctx context.Context) (l life, host admin.Description, err
 var errMayReboot = errors.New("it booted before its hook ended, so the hook may have asked for another reboot, and no shutdown would drain it. " +
 	"Reboot it, or start its relay-drain.service; or, if the hook waits for its own reboot, leave out --reboots")
 
-var errMayStillRun = errors.New("an earlier hook was cut short, and may still be running there. If that reboots it, no shutdown would drain it. " +
-	"Add --reboots to wait for a boot, or --reboots=false if none can come")
+// checkNoRebootIsDue fails if nobody has said whether the hook reboots, and the host has not booted since, unless
+// the hook was seen to end and a late shutdown would drain the host.
+func (t *turn) checkNoRebootIsDue(boot string, exposed bool) error {
+	var doubt string
+	switch {
+	case !t.RebootsUnsaid:
+		return nil
+	case t.CutShort != "" && boot == t.CutShort:
+		doubt = "an earlier hook was cut short, and may still be running there"
+	case exposed && boot == cmp.Or(t.Boot, boot):
+		doubt = "its hook may yet reboot it, and it has no relay-drain.service to drain it then"
+	default:
+		return nil
+	}
+	return fmt.Errorf("it stays drained, since %s. Add --reboots to wait for a boot, or --reboots=false if none can come", doubt)
+}
 
 // awaitHealth returns once the host has been healthy, in one life and with the same workers, for HealthyFor.
 func (t *turn) awaitHealth(ctx context.Context) error {
@@ -114,10 +128,8 @@ func (t *turn) awaitHealth(ctx context.Context) error {
 		case reached && t.MayReboot && time.Since(begun) < shutdownTime:
 			giveUp = time.Now().Add(t.HealthTimeout) // that reboot gets as long as the first
 		case time.Since(since) < t.HealthyFor:
-		case t.RebootsUnsaid && exposed && boot != "" && boot == t.CutShort:
-			return fmt.Errorf("it stays drained: %w", errMayStillRun)
 		default:
-			return nil
+			return t.checkNoRebootIsDue(boot, exposed)
 		}
 		if err != nil && time.Now().After(giveUp) {
 			return fmt.Errorf("it was not healthy within %v, and stays drained: %w", t.HealthTimeout, err)
