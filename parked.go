@@ -102,13 +102,26 @@ func (p *parkedConn) wake() {
 
 func (p *parkedConn) ready(first bool) {
 	err := p.handler.Ready()
-	if err == nil || errors.Is(err, ErrWouldBlock) || errors.Is(err, ErrMoving) {
-		return
+	goesOn := err == nil || errors.Is(err, ErrWouldBlock) || errors.Is(err, ErrMoving)
+	if first && p.conn.Resumed() {
+		p.judgeArrival(err, goesOn)
 	}
-	if base := baseOf(p.conn); first && base != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+	if !goesOn {
+		p.end()
+	}
+}
+
+// judgeArrival tells the move that brought the connection what came of its first Ready.
+func (p *parkedConn) judgeArrival(err error, goesOn bool) {
+	switch base := baseOf(p.conn); {
+	case errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed):
+		p.conn.Stay() // it has finished
+	case base == nil:
+	case goesOn:
+		base.TakeUp()
+	default:
 		base.AbandonIfUntried(err)
 	}
-	p.end()
 }
 
 func (p *parkedConn) move() {

@@ -138,7 +138,8 @@ type Listener interface {
 
 	// CheckState sets a function that vets the state of each resumed
 	// connection before its move here commits. An error or a panic leaves that
-	// connection on its source. Call it before the first Accept.
+	// connection on its source. Call it before the first Accept. With none, a Close before the
+	// first Read or Write of a resumed connection fails its move, unless Stay has been called.
 	CheckState(check func(state []byte) error)
 
 	// Draining returns a channel that is closed when a drain has moved what it can, and
@@ -151,6 +152,7 @@ type Listener interface {
 	// Retire stops accepting new clients, and has the agent hand every
 	// connection to the other workers on this host, or to other gateways if it has none. Keep calling Accept
 	// meanwhile, for those that come back. Once the last has gone or ended,
-	// Retire returns nil, the listener is closed, and the process may exit.
+	// Retire returns, the listener is closed, and the process may exit. It begins with one connection, and
+	// speeds up as they are served. It fails if another worker on this host ended one, or never said that it serves it.
 	Retire(ctx context.Context) error
 }

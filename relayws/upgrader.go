@@ -178,7 +178,9 @@ func (u *Upgrader) resume(inner relay.Conn) {
 		layer.Base(inner).Abandon(err)
 		return
 	}
-	c = restored
+	if c = restored; u.CheckState == nil {
+		layer.Base(inner).Unchecked()
+	}
 	u.MovedIn(restored.(*Conn))
 	parked = u.Parked
 }

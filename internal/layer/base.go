@@ -42,6 +42,7 @@ func (Foreign) HeldUp() time.Duration               { return 0 }
 func (Foreign) Awaited() bool                       { return false }
 func (Foreign) GiveUp()                             {}
 func (Foreign) Withhold() (<-chan struct{}, func()) { return nil, func() {} }
+func (Foreign) Unchecked()                          {}
 func (Foreign) Unclaim()                            {}
 func (Foreign) HasInput() bool                      { return false }
 func (Foreign) Silent() bool                        { return true }

@@ -180,6 +180,9 @@ func (l *listener) resume(inner relay.Conn) relay.Conn {
 		_ = inner.Close()
 		return nil
 	}
+	if check := l.checkUpper.Load(); check == nil || *check == nil {
+		Base(inner).Unchecked()
+	}
 	return conn
 }
 

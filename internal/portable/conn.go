@@ -35,6 +35,7 @@ func (c *Conn) Moving() <-chan struct{} { return nil }
 func (c *Conn) Pin(string)              {}
 func (c *Conn) AbandonIfUntried(error)  {}
 func (c *Conn) AbandonIfResuming(error) {}
+func (c *Conn) TakeUp()                 {}
 func (c *Conn) Stay() func()            { return func() {} }
 
 func (c *Conn) Handoff([]byte) error {

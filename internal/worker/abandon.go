@@ -14,7 +14,10 @@ import (
 // A move can end a connection in two places: where the application closes it instead of handing it off,
 // and where it cannot carry on from the state. Either way the agent is told, and the drain fails.
 
-var errClosedInstead = errors.New("it was closed when asked to move; answer ErrMoving with Handoff")
+var (
+	errClosedInstead   = errors.New("it was closed when asked to move; answer ErrMoving with Handoff")
+	errClosedOnArrival = errors.New("it was closed as it arrived; refuse such a state in CheckState, or call Stay first if it had finished")
+)
 
 // aMoment is how long an application is taken to need to act on a client's end, or on a connection that has just resumed.
 const aMoment = time.Second
@@ -31,6 +34,19 @@ func (c *Conn) sawMoving() bool { return c.told && c.moving != nil && len(c.movi
 // closesForMove reports whether it is a move that makes the application close c.
 func (c *Conn) closesForMove() bool {
 	return c.told && c.stays == 0 && (c.readMoving || c.quit || c.sawMoving() && !c.followsClientsEnd())
+}
+
+// closesOnArrival reports whether a Close now would show that the application cannot carry on from c's state. A connection that has
+// finished makes the same calls, so the application tells them apart: it refuses the first kind in CheckState, or calls Stay for the second.
+func (c *Conn) closesOnArrival() bool {
+	s := c.socket
+	used := func(m *socket) bool { return m.conn != nil && m.conn.tried }
+	return c.unchecked && s.adopted && !c.told && c.stayedAt == 0 && s.isResuming() && !slices.ContainsFunc(s.members(), used)
+}
+
+// Unchecked is part of [Base].
+func (c *Conn) Unchecked() {
+	_ = c.do("resume", func(s *socket) { c.unchecked = !s.writeClosed }) // one that has said all has nothing to lose
 }
 
 // followsClientsEnd reports whether the client has just ended its stream, and has been sent nothing since that was read.
@@ -87,6 +103,9 @@ func (c *Conn) Resuming() (done func()) {
 		_ = c.do("resume", func(s *socket) { c.resuming, s.resumedAt = c.resuming-1, 0 })
 	})
 }
+
+// TakeUp says that the application has carried on with c, though it may have neither read nor written.
+func (c *Conn) TakeUp() { _ = c.do("resume", func(s *socket) { s.resumedAt = 0 }) }
 
 // isResuming reports whether a move has brought the socket, and may yet turn out to have ended it.
 // The application's first Read or Write says that it has not.

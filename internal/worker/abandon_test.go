@@ -95,12 +95,31 @@ func TestAFinishedDownloadIsNotBlamedForItsWatcher(t *testing.T) {
 }
 
 func TestAHandlerThatEndsOnItsStateStopsTheDrain(t *testing.T) {
-	bug := testkit.KnownBug(t, "V5b")
-	s := newScene(t, relay.ListenConfig{})
-	go echo(s.server)
-	s.Move(s.a, s.b)
-	check(t, accept(t, s.b).Close())
-	if !stopsADrain(s.Ask(s.b).Abort()) {
-		bug.Errorf("its client was cut off, and nobody counted that")
+	for name, c := range map[string]struct {
+		before  func(relay.Conn)
+		checked bool
+		stops   bool
+	}{
+		"at once":             {before: func(relay.Conn) {}, stops: true},
+		"after Moving":        {before: func(c relay.Conn) { c.Moving() }, stops: true},
+		"with last words":     {before: func(c relay.Conn) { layer.Base(c).Hurry(); _ = write(c, []byte("bye")) }, stops: true},
+		"it has a CheckState": {before: func(relay.Conn) {}, checked: true},
+		"it has finished":     {before: func(c relay.Conn) { c.Stay()() }},
+		"it has answered":     {before: func(c relay.Conn) { _ = write(c, []byte("the rest")) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, relay.ListenConfig{})
+			if c.checked {
+				s.b.CheckState(func([]byte) error { return nil })
+			}
+			go echo(s.server)
+			s.Move(s.a, s.b)
+			arrived := accept(t, s.b)
+			c.before(arrived)
+			check(t, arrived.Close())
+			if err := s.Ask(s.b).Abort(); stopsADrain(err) != c.stops {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }

@@ -102,6 +102,9 @@ const maxLastWords = 256
 // backlog that a move has left instead of waiting for it. Last words that time out become a backlog too.
 func (c *Conn) Hurry() {
 	_ = c.do("write", func(s *socket) {
+		if c.closesOnArrival() { // its last words would hide that
+			c.abandon(errClosedOnArrival)
+		}
 		if c.hurried = true; len(s.writing) > 0 {
 			s.patience = min(s.patience, 1) // with no move, this would have ended the Write that waits
 			s.out.interrupt()

@@ -23,6 +23,8 @@ func (c *Conn) Close() error {
 	}
 	if c.closesForMove() {
 		c.abandon(errClosedInstead)
+	} else if c.closesOnArrival() {
+		c.abandon(errClosedOnArrival)
 	}
 	if c.onTrial {
 		s.listener.trial.closed(c.abandoned)

@@ -34,6 +34,7 @@ type Conn struct {
 	readLast    bool // a Read has returned since the last Write
 	quit        bool // it has answered a move with CloseWrite, so the client's end is no excuse
 	abandoned   bool // the agent knows that a move has ended it
+	unchecked   bool // it was resumed, and no CheckState of the application's has vetted it
 	hurried     bool // a layer is closing it
 	tookOver    bool // a Write has joined the backlog, since the last StayForRequest
 	renewed     bool // and the write deadline has been set since

@@ -24,6 +24,8 @@ type Base interface {
 	Abandon(why error)
 	// AbandonIfResuming does so only if it has moved here, and has been neither read nor written since.
 	AbandonIfResuming(why error)
+	// Unchecked says that the application above the layers has no CheckState, so a Close before its first Read or Write is such a loss too.
+	Unchecked()
 	// Resuming has the drain that moved the connection here wait until done is called, since Abandon may be.
 	Resuming() (done func())
 

@@ -132,13 +132,16 @@ func (l *Listener) unlink(link *workerlink.Link) {
 	for _, d := range unanswered {
 		d.finish(nil, errLinking)
 	}
+	l.giveUpReceipts()
 	_ = link.Close()
 }
 
 func (l *Listener) handle(m *workerlink.Message, fd int, next *arrival) error {
 	switch body := m.GetBody().(type) {
 	case *workerlink.Message_Yield:
-		if body.Yield.GetListKept() {
+		if len(body.Yield.GetArrived()) > 0 {
+			l.reportArrived(body.Yield)
+		} else if body.Yield.GetListKept() {
 			go l.reportKept(body.Yield)
 		} else if s := l.lookup(body.Yield.GetSocket()); s != nil {
 			s.ask(body.Yield)
@@ -161,8 +164,13 @@ func (l *Listener) handle(m *workerlink.Message, fd int, next *arrival) error {
 		}
 	case *workerlink.Message_Release:
 		if s := l.lookup(body.Release.GetSocket()); s != nil {
+			if body.Release.GetReceipt() {
+				l.expectReceipt(body.Release.GetHandoff())
+			}
 			s.release(body.Release.GetHandoff())
 		}
+	case *workerlink.Message_Receipt:
+		l.hearReceipt(body.Receipt)
 	case *workerlink.Message_Vips:
 		if len(body.Vips.GetAddresses()) > 0 {
 			l.vips.Store(&body.Vips.Addresses)

@@ -66,7 +66,7 @@ type Listener struct {
 	changed  sync.Cond  // the queue, the phase or the waits
 	sockets  map[uint64]*socket
 	queue    list.List // of the sockets that wait for Accept
-	open     int       // descriptors, the listening one too
+	open     int       // descriptors, the listening one too, and the receipts that Retire waits for
 	check    func(state []byte) error
 	link     *workerlink.Link // nil while there is no agent
 	draining chan struct{}    // made when asked for
@@ -74,9 +74,10 @@ type Listener struct {
 	phase    phase
 	patience context.Context // see stopAccepting
 	retired  bool            // it has sent Retire, or would have
-	former   bool            // see SetFormer
-	cutOffAt time.Time       // when a connection last ended as it arrived
-	waits    [waitKinds]int  // sockets that a closed listener has yet to find a home (home.go)
+	receipts receipts
+	former   bool           // see SetFormer
+	cutOffAt time.Time      // when a connection last ended as it arrived
+	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
 }
 
 func newListener(config Config, file *os.File, addr *net.TCPAddr, beacon *workerlink.Beacon, poller *poll.Poller) *Listener {
@@ -119,6 +120,12 @@ func (l *Listener) CheckState(check func(state []byte) error) {
 	l.check = check
 }
 
+func (l *Listener) checksState() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.check != nil
+}
+
 func (l *Listener) Draining() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -158,6 +165,9 @@ func (l *Listener) AcceptConn() (*Conn, error) {
 	l.Start()
 	for s := l.next(); s != nil; s = l.next() {
 		if c := s.claim(); c != nil {
+			if c.resumed && !l.checksState() {
+				c.Unchecked()
+			}
 			return c, nil
 		}
 	}

@@ -18,7 +18,7 @@ const maxReason = 512
 func helloMessage(l *Listener, listening bool) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
 		Version: workerlink.Version, Port: uint32(l.addr.Port), Capacity: uint32(capacity() - capacity()%l.place()), Listening: listening, Beacon: l.beacon.Name,
-		Stationary: l.stationary.Load(), WantsVips: true, Groups: true, Address: l.addr.IP.String(), Pairs: l.pairs,
+		Stationary: l.stationary.Load(), WantsVips: true, WantsReceipts: true, Groups: true, Address: l.addr.IP.String(), Pairs: l.pairs,
 	}}}
 }
 

@@ -224,6 +224,9 @@ func (s *socket) claim() *Conn {
 		return nil
 	}
 	s.enter(served)
+	if s.resumedAt != 0 {
+		s.resumedAt = time.Since(processStart) // its time in the queue was not the handler's
+	}
 	return s.conn
 }
 

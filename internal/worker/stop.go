@@ -13,23 +13,31 @@ const announceInterval = time.Second
 
 func (l *Listener) Retire(ctx context.Context) error {
 	l.retiring.Add(1)
-	defer l.retiring.Add(-1)
 	l.stopAccepting(ctx)
-	for ctx.Err() == nil {
-		l.announceDrain()
+	l.awaitEmpty(ctx)
+	l.retiring.Add(-1)
+	l.giveUpReceipts()
+	switch n, loss := len(l.held()), l.lossSoFar(); {
+	case n > 0 && loss != nil:
+		return fmt.Errorf("relay: retire: %w; %d connections remain: %w", loss, n, context.Cause(ctx))
+	case n > 0:
+		return fmt.Errorf("relay: retire: %d connections remain: %w", n, context.Cause(ctx))
+	case loss != nil:
+		return fmt.Errorf("relay: retire: %w", loss)
+	}
+	<-l.emptied // the last descriptors are being closed
+	return nil
+}
+
+func (l *Listener) awaitEmpty(ctx context.Context) {
+	for l.announceDrain(); ctx.Err() == nil; l.announceDrain() {
 		select {
 		case <-l.emptied:
-			return nil
+			return
 		case <-ctx.Done():
 		case <-time.After(announceInterval):
 		}
 	}
-	l.announceDrain()
-	if n := len(l.held()); n > 0 {
-		return fmt.Errorf("relay: retire: %d connections remain: %w", n, context.Cause(ctx))
-	}
-	<-l.emptied // the last descriptors are being closed
-	return nil
 }
 
 // Close starts no move of a connection that is being served: if that failed, there might be

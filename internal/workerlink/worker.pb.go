@@ -102,6 +102,7 @@ type Message struct {
 	//	*Message_Dialed
 	//	*Message_Checked
 	//	*Message_Evict
+	//	*Message_Receipt
 	//	*Message_Leg
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -352,6 +353,15 @@ func (x *Message) GetEvict() *Evict {
 	return nil
 }
 
+func (x *Message) GetReceipt() *Receipt {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Receipt); ok {
+			return x.Receipt
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetLeg() *Leg {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Leg); ok {
@@ -459,6 +469,10 @@ type Message_Evict struct {
 	Evict *Evict `protobuf:"bytes,27,opt,name=evict,proto3,oneof"`
 }
 
+type Message_Receipt struct {
+	Receipt *Receipt `protobuf:"bytes,30,opt,name=receipt,proto3,oneof"`
+}
+
 type Message_Leg struct {
 	// From either.
 	Leg *Leg `protobuf:"bytes,24,opt,name=leg,proto3,oneof"` // +fd
@@ -510,6 +524,8 @@ func (*Message_Checked) isMessage_Body() {}
 
 func (*Message_Evict) isMessage_Body() {}
 
+func (*Message_Receipt) isMessage_Body() {}
+
 func (*Message_Leg) isMessage_Body() {}
 
 // Hello opens a link, which serves one listener. An Opened follows for every
@@ -540,7 +556,9 @@ type Hello struct {
 	// The worker is a proxy, and gives each client one leg. A client then takes up
 	// two of capacity from the start, and a leg from the host takes up no more.
 	// Its legs are dialled with SO_OOBINLINE on, and SO_LINGER at zero.
-	Pairs         bool `protobuf:"varint,10,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	Pairs bool `protobuf:"varint,10,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	// The worker understands Receipt.
+	WantsReceipts bool `protobuf:"varint,15,opt,name=wants_receipts,json=wantsReceipts,proto3" json:"wants_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +659,13 @@ func (x *Hello) GetAddress() string {
 func (x *Hello) GetPairs() bool {
 	if x != nil {
 		return x.Pairs
+	}
+	return false
+}
+
+func (x *Hello) GetWantsReceipts() bool {
+	if x != nil {
+		return x.WantsReceipts
 	}
 	return false
 }
@@ -1265,7 +1290,9 @@ type Yield struct {
 	// this nor unhurried, the worker itself limits how long a handshake may be in the way.
 	Patient bool `protobuf:"varint,6,opt,name=patient,proto3" json:"patient,omitempty"`
 	// That time is up. A worker that closes a handshake for it says so first: see Declined.given_up.
-	Overdue       bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// With list_kept: the agent needs only Declined.resuming, and only of these sockets. They have just been resumed.
+	Arrived       []uint64 `protobuf:"varint,10,rep,packed,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1374,13 @@ func (x *Yield) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *Yield) GetArrived() []uint64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return nil
 }
 
 // Yielded lends a socket. The worker suspends its own descriptor: it keeps it
@@ -1936,6 +1970,7 @@ type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
+	Receipt       bool                   `protobuf:"varint,3,opt,name=receipt,proto3" json:"receipt,omitempty"` // another worker on this host has it, and a Receipt for the handoff will follow on this link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1984,6 +2019,83 @@ func (x *Release) GetSocket() uint64 {
 	return 0
 }
 
+func (x *Release) GetReceipt() bool {
+	if x != nil {
+		return x.Receipt
+	}
+	return false
+}
+
+// Receipt says what became of the sockets that one handoff passed to other workers on this host. Those that it
+// does not count are being served. Another follows for each that ends a moment later.
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
+	Ended         uint32                 `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`             // their new worker could not carry on with them
+	Unconfirmed   uint32                 `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // it went away first
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_worker_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Receipt) GetHandoff() uint64 {
+	if x != nil {
+		return x.Handoff
+	}
+	return 0
+}
+
+func (x *Receipt) GetEnded() uint32 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Receipt) GetUnconfirmed() uint32 {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return 0
+}
+
+func (x *Receipt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Draining says that the gateway has no bucket left, and that a drain is waiting for
 // connections that are still here. It is repeated every second, and needs no answer.
 type Draining struct {
@@ -1994,7 +2106,7 @@ type Draining struct {
 
 func (x *Draining) Reset() {
 	*x = Draining{}
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2118,7 @@ func (x *Draining) String() string {
 func (*Draining) ProtoMessage() {}
 
 func (x *Draining) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2131,7 @@ func (x *Draining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draining.ProtoReflect.Descriptor instead.
 func (*Draining) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{23}
+	return file_worker_proto_rawDescGZIP(), []int{24}
 }
 
 // Evict goes only to a worker that has said pairs. A drain that may end what cannot move is waiting for
@@ -2033,7 +2145,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2157,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2170,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{24}
+	return file_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Evict) GetSocket() uint64 {
@@ -2078,7 +2190,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2202,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2215,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{25}
+	return file_worker_proto_rawDescGZIP(), []int{26}
 }
 
 // Cargo is what travels with a connection besides the kernel's state. Only
@@ -2133,7 +2245,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[26]
+	mi := &file_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2257,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[26]
+	mi := &file_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2270,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{26}
+	return file_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -2256,7 +2368,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\xa9\t\n" +
+	"\fworker.proto\x12\frelay.worker\"\xdc\t\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -2281,9 +2393,10 @@ const file_worker_proto_rawDesc = "" +
 	"\x04vips\x18\x16 \x01(\v2\x12.relay.worker.VipsH\x00R\x04vips\x12.\n" +
 	"\x06dialed\x18\x17 \x01(\v2\x14.relay.worker.DialedH\x00R\x06dialed\x121\n" +
 	"\achecked\x18\x1a \x01(\v2\x15.relay.worker.CheckedH\x00R\achecked\x12+\n" +
-	"\x05evict\x18\x1b \x01(\v2\x13.relay.worker.EvictH\x00R\x05evict\x12%\n" +
+	"\x05evict\x18\x1b \x01(\v2\x13.relay.worker.EvictH\x00R\x05evict\x121\n" +
+	"\areceipt\x18\x1e \x01(\v2\x15.relay.worker.ReceiptH\x00R\areceipt\x12%\n" +
 	"\x03leg\x18\x18 \x01(\v2\x11.relay.worker.LegH\x00R\x03legB\x06\n" +
-	"\x04bodyJ\x04\b\f\x10\x0f\"\x8e\x02\n" +
+	"\x04bodyJ\x04\b\f\x10\x0f\"\xb5\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
@@ -2298,7 +2411,8 @@ const file_worker_proto_rawDesc = "" +
 	"\x06groups\x18\b \x01(\bR\x06groups\x12\x18\n" +
 	"\aaddress\x18\t \x01(\tR\aaddress\x12\x14\n" +
 	"\x05pairs\x18\n" +
-	" \x01(\bR\x05pairs\":\n" +
+	" \x01(\bR\x05pairs\x12%\n" +
+	"\x0ewants_receipts\x18\x0f \x01(\bR\rwantsReceipts\":\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05dials\x18\x02 \x01(\bR\x05dials\"?\n" +
@@ -2343,7 +2457,7 @@ const file_worker_proto_rawDesc = "" +
 	"\aChecked\x12\x1c\n" +
 	"\tforbidden\x18\x01 \x03(\tR\tforbidden\" \n" +
 	"\x06Closed\x12\x16\n" +
-	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\xc7\x01\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\xe1\x01\n" +
 	"\x05Yield\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x1c\n" +
@@ -2352,7 +2466,9 @@ const file_worker_proto_rawDesc = "" +
 	"\n" +
 	"stayed_for\x18\x05 \x01(\x03R\tstayedFor\x12\x18\n" +
 	"\apatient\x18\x06 \x01(\bR\apatient\x12\x18\n" +
-	"\aoverdue\x18\a \x01(\bR\aoverdue\"f\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x18\n" +
+	"\aarrived\x18\n" +
+	" \x03(\x04R\aarrived\"f\n" +
 	"\aYielded\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12)\n" +
@@ -2391,10 +2507,16 @@ const file_worker_proto_rawDesc = "" +
 	"\x06Resume\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\";\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"U\n" +
 	"\aRelease\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\bR\areceipt\"s\n" +
+	"\aReceipt\x12\x18\n" +
+	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\rR\x05ended\x12 \n" +
+	"\vunconfirmed\x18\x03 \x01(\rR\vunconfirmed\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\n" +
 	"\n" +
 	"\bDraining\"\x1f\n" +
 	"\x05Evict\x12\x16\n" +
@@ -2430,7 +2552,7 @@ func file_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_worker_proto_goTypes = []any{
 	(Dialed_Refusal)(0), // 0: relay.worker.Dialed.Refusal
 	(*Message)(nil),     // 1: relay.worker.Message
@@ -2456,10 +2578,11 @@ var file_worker_proto_goTypes = []any{
 	(*Suspended)(nil),   // 21: relay.worker.Suspended
 	(*Resume)(nil),      // 22: relay.worker.Resume
 	(*Release)(nil),     // 23: relay.worker.Release
-	(*Draining)(nil),    // 24: relay.worker.Draining
-	(*Evict)(nil),       // 25: relay.worker.Evict
-	(*Retire)(nil),      // 26: relay.worker.Retire
-	(*Cargo)(nil),       // 27: relay.worker.Cargo
+	(*Receipt)(nil),     // 24: relay.worker.Receipt
+	(*Draining)(nil),    // 25: relay.worker.Draining
+	(*Evict)(nil),       // 26: relay.worker.Evict
+	(*Retire)(nil),      // 27: relay.worker.Retire
+	(*Cargo)(nil),       // 28: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
 	2,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
@@ -2470,7 +2593,7 @@ var file_worker_proto_depIdxs = []int32{
 	14, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
 	16, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
 	17, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	26, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	27, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
 	19, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
 	20, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
 	8,  // 11: relay.worker.Message.dial:type_name -> relay.worker.Dial
@@ -2480,24 +2603,25 @@ var file_worker_proto_depIdxs = []int32{
 	15, // 15: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
 	22, // 16: relay.worker.Message.resume:type_name -> relay.worker.Resume
 	23, // 17: relay.worker.Message.release:type_name -> relay.worker.Release
-	24, // 18: relay.worker.Message.draining:type_name -> relay.worker.Draining
+	25, // 18: relay.worker.Message.draining:type_name -> relay.worker.Draining
 	3,  // 19: relay.worker.Message.vips:type_name -> relay.worker.Vips
 	9,  // 20: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
 	11, // 21: relay.worker.Message.checked:type_name -> relay.worker.Checked
-	25, // 22: relay.worker.Message.evict:type_name -> relay.worker.Evict
-	7,  // 23: relay.worker.Message.leg:type_name -> relay.worker.Leg
-	7,  // 24: relay.worker.Opened.legs:type_name -> relay.worker.Leg
-	27, // 25: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
-	7,  // 26: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
-	0,  // 27: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
-	27, // 28: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	27, // 29: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	18, // 30: relay.worker.Declined.kept:type_name -> relay.worker.Kept
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 22: relay.worker.Message.evict:type_name -> relay.worker.Evict
+	24, // 23: relay.worker.Message.receipt:type_name -> relay.worker.Receipt
+	7,  // 24: relay.worker.Message.leg:type_name -> relay.worker.Leg
+	7,  // 25: relay.worker.Opened.legs:type_name -> relay.worker.Leg
+	28, // 26: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
+	7,  // 27: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
+	0,  // 28: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
+	28, // 29: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	28, // 30: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	18, // 31: relay.worker.Declined.kept:type_name -> relay.worker.Kept
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -2529,16 +2653,17 @@ func file_worker_proto_init() {
 		(*Message_Dialed)(nil),
 		(*Message_Checked)(nil),
 		(*Message_Evict)(nil),
+		(*Message_Receipt)(nil),
 		(*Message_Leg)(nil),
 	}
-	file_worker_proto_msgTypes[26].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,21 +134,22 @@ func serve(stopped context.Context, proxy *hold.Proxy, listeners []relay.Listene
 
 // retire returns once nothing is owed to ln's clients, or to the backend for them. It fails if it has had to close any.
 func retire(proxy *hold.Proxy, ln relay.Listener) error {
-	within := func(limit time.Duration) error {
+	within := func(limit time.Duration) (empty bool, _ error) {
 		ctx, cancel := awake.WithTimeout(context.Background(), limit)
 		defer cancel()
-		return ln.Retire(ctx)
+		err := ln.Retire(ctx)
+		return err == nil || ctx.Err() == nil, err
 	}
-	err := within(retireTimeout)
-	if err == nil {
-		return nil
+	empty, err := within(retireTimeout)
+	if empty { // even if their new proxy has ended some, another listener's must not be closed for that
+		return err
 	}
 	slog.Warn("closing the WebSockets and streams that no other proxy has taken, and finishing the requests in progress", "error", err)
 	offering, stopOffering := context.WithCancel(context.Background())
 	defer stopOffering()
 	go func() { _ = ln.Retire(offering) }() // a proxy that starts meanwhile takes over what is owed
 	if closed, _ := proxy.Stop(context.Background()); !closed {
-		err = within(moveTimeout)
+		_, err = within(moveTimeout)
 	}
 	if err != nil {
 		proxy.CloseIdle()

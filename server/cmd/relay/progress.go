@@ -31,6 +31,9 @@ func (f *operatorFlags) operate(run func(*admin.Client, func(admin.Progress)) er
 		if p := view.last; err == nil || p.Moved > 0 {
 			fmt.Printf("Moved %d connections in %.2f s; %s remain, and %d handoffs aborted.\n", p.Moved, p.Seconds, remaining(p), p.Aborted)
 		}
+		if p := view.last; p.Unconfirmed > 0 {
+			fmt.Printf("%d of those are unconfirmed: their targets sent no receipts for them.\n", p.Unconfirmed)
+		}
 		if p := view.last; p.Ended > 0 {
 			fmt.Printf("%d other connections did not move, and have ended.\n", p.Ended)
 		}

@@ -41,10 +41,13 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 	case *Envelope_Offer:
 		m.Body = handoff.Offer{
 			Claims: d.claims(b.Offer.GetClaims()), FollowUp: b.Offer.GetFollowUp(), Patient: b.Offer.GetPatient(), AllServices: b.Offer.GetAllServices(),
-			Demand: each(b.Offer.GetDemand(), d.demand), Services: each(b.Offer.GetServices(), d.demand),
+			Demand: each(b.Offer.GetDemand(), d.demand), Services: each(b.Offer.GetServices(), d.demand), NoReceipt: !env.GetReceipts(),
 		}
 	case *Envelope_Admit:
-		m.Body = handoff.Admit{Handoff: handoff.ID(b.Admit), Floor: d.epoch(env.GetFloor()), Extra: time.Duration(env.GetExtraNs()), Room: int(env.GetRoom())}
+		m.Body = handoff.Admit{
+			Handoff: handoff.ID(b.Admit), Floor: d.epoch(env.GetFloor()), Extra: time.Duration(env.GetExtraNs()), Room: int(env.GetRoom()),
+			NoReceipt: !env.GetReceipts(),
+		}
 	case *Envelope_Refuse:
 		m.Body = d.refuse(b.Refuse)
 	case *Envelope_Prepare:
@@ -57,6 +60,9 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 		m.Body = handoff.Decision{Commit: b.Commit}
 	case *Envelope_Ack:
 		m.Body = handoff.Ack{}
+	case *Envelope_Receipt:
+		r := b.Receipt
+		m.Body = handoff.Receipt{Served: int(r.GetServed()), Ended: int(r.GetEnded()), Unconfirmed: int(r.GetUnconfirmed()), Why: DecodeReason(r.GetWhy())}
 	case *Envelope_Query:
 		m.Body = handoff.Query{}
 	case *Envelope_Recall:

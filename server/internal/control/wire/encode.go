@@ -13,13 +13,14 @@ func EncodeMessage(m handoff.Message) *Envelope {
 	env := &Envelope{From: EncodePeer(m.From), To: EncodePeer(m.To), Id: uint64(m.ID)}
 	switch b := m.Body.(type) {
 	case handoff.Offer:
+		env.Receipts = !b.NoReceipt
 		env.Body = &Envelope_Offer{&Offer{
 			Claims: encodeClaims(b.Claims), FollowUp: b.FollowUp, Patient: b.Patient, AllServices: b.AllServices,
 			Demand: each(b.Demand, encodeDemand), Services: each(b.Services, encodeDemand),
 		}}
 	case handoff.Admit:
 		env.Body, env.Floor, env.ExtraNs = &Envelope_Admit{uint64(b.Handoff)}, uint32(b.Floor), int64(b.Extra)
-		env.Room = uint32(b.Room)
+		env.Room, env.Receipts = uint32(b.Room), !b.NoReceipt
 	case handoff.Refuse:
 		env.Body = &Envelope_Refuse{&Refuse{Reason: EncodeReason(b.Reason), Owner: b.Owner.AsSlice(), Epoch: uint32(b.Epoch), Disowned: b.Disowned}}
 	case handoff.Prepare:
@@ -34,6 +35,8 @@ func EncodeMessage(m handoff.Message) *Envelope {
 		env.Body = &Envelope_Commit{b.Commit}
 	case handoff.Ack:
 		env.Body = &Envelope_Ack{&Empty{}}
+	case handoff.Receipt:
+		env.Body = &Envelope_Receipt{&Receipt{Served: uint32(b.Served), Ended: uint32(b.Ended), Unconfirmed: uint32(b.Unconfirmed), Why: EncodeReason(b.Why)}}
 	case handoff.Query:
 		env.Body = &Envelope_Query{&Empty{}}
 	case handoff.Recall:

@@ -1496,6 +1496,7 @@ type Progress struct {
 	Ended         uint32                 `protobuf:"varint,15,opt,name=ended,proto3" json:"ended,omitempty"`
 	Handshakes    uint32                 `protobuf:"varint,16,opt,name=handshakes,proto3" json:"handshakes,omitempty"`
 	Evicted       uint32                 `protobuf:"varint,17,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Unconfirmed   uint32                 `protobuf:"varint,25,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1607,6 +1608,13 @@ func (x *Progress) GetEvicted() uint32 {
 	return 0
 }
 
+func (x *Progress) GetUnconfirmed() uint32 {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return 0
+}
+
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Peer                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1625,10 +1633,12 @@ type Envelope struct {
 	//	*Envelope_Recall
 	//	*Envelope_List
 	//	*Envelope_Held
+	//	*Envelope_Receipt
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	Floor         uint32          `protobuf:"varint,22,opt,name=floor,proto3" json:"floor,omitempty"`                    // with admit
 	ExtraNs       int64           `protobuf:"varint,30,opt,name=extra_ns,json=extraNs,proto3" json:"extra_ns,omitempty"` // with admit
 	Room          uint32          `protobuf:"varint,31,opt,name=room,proto3" json:"room,omitempty"`                      // with admit
+	Receipts      bool            `protobuf:"varint,14,opt,name=receipts,proto3" json:"receipts,omitempty"`              // with offer and admit: the sender knows them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1790,6 +1800,15 @@ func (x *Envelope) GetHeld() *Held {
 	return nil
 }
 
+func (x *Envelope) GetReceipt() *Receipt {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Receipt); ok {
+			return x.Receipt
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetFloor() uint32 {
 	if x != nil {
 		return x.Floor
@@ -1809,6 +1828,13 @@ func (x *Envelope) GetRoom() uint32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *Envelope) GetReceipts() bool {
+	if x != nil {
+		return x.Receipts
+	}
+	return false
 }
 
 type isEnvelope_Body interface {
@@ -1859,6 +1885,10 @@ type Envelope_Held struct {
 	Held *Held `protobuf:"bytes,21,opt,name=held,proto3,oneof"`
 }
 
+type Envelope_Receipt struct {
+	Receipt *Receipt `protobuf:"bytes,13,opt,name=receipt,proto3,oneof"`
+}
+
 func (*Envelope_Offer) isEnvelope_Body() {}
 
 func (*Envelope_Admit) isEnvelope_Body() {}
@@ -1881,6 +1911,76 @@ func (*Envelope_List) isEnvelope_Body() {}
 
 func (*Envelope_Held) isEnvelope_Body() {}
 
+func (*Envelope_Receipt) isEnvelope_Body() {}
+
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Served        uint32                 `protobuf:"varint,1,opt,name=served,proto3" json:"served,omitempty"`
+	Ended         uint32                 `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	Unconfirmed   uint32                 `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Why           *Reason                `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_relay_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Receipt) GetServed() uint32 {
+	if x != nil {
+		return x.Served
+	}
+	return 0
+}
+
+func (x *Receipt) GetEnded() uint32 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Receipt) GetUnconfirmed() uint32 {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return 0
+}
+
+func (x *Receipt) GetWhy() *Reason {
+	if x != nil {
+		return x.Why
+	}
+	return nil
+}
+
 type Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addr          []byte                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
@@ -1891,7 +1991,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2003,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2016,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -1944,7 +2044,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2056,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2069,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -2000,7 +2100,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2112,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2125,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Offer) GetClaims() *Claims {
@@ -2084,7 +2184,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2196,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2209,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -2166,7 +2266,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2278,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2291,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refuse) GetReason() *Reason {
@@ -2237,7 +2337,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2349,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2362,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Prepare) GetConns() []*Conn {
@@ -2324,7 +2424,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2436,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2449,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Opening) GetFlow() []byte {
@@ -2380,7 +2480,7 @@ type Conn struct {
 
 func (x *Conn) Reset() {
 	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2492,7 @@ func (x *Conn) String() string {
 func (*Conn) ProtoMessage() {}
 
 func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2505,7 @@ func (x *Conn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conn.ProtoReflect.Descriptor instead.
 func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{26}
+	return file_relay_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Conn) GetFlows() []byte {
@@ -2454,7 +2554,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2566,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2579,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{27}
+	return file_relay_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Straggler) GetFlow() []byte {
@@ -2513,7 +2613,7 @@ type Quiet struct {
 
 func (x *Quiet) Reset() {
 	*x = Quiet{}
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2625,7 @@ func (x *Quiet) String() string {
 func (*Quiet) ProtoMessage() {}
 
 func (x *Quiet) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2638,7 @@ func (x *Quiet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quiet.ProtoReflect.Descriptor instead.
 func (*Quiet) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{28}
+	return file_relay_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Quiet) GetBucket() uint32 {
@@ -2566,7 +2666,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2678,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2691,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{29}
+	return file_relay_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *List) GetClaim() *Claims {
@@ -2627,7 +2727,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2739,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2752,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{30}
+	return file_relay_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Held) GetClaim() *Claims {
@@ -2696,7 +2796,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2808,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2821,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{31}
+	return file_relay_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HeldFlow) GetFlow() []byte {
@@ -2772,7 +2872,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2884,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2897,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{32}
+	return file_relay_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -2844,7 +2944,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2956,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2969,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{33}
+	return file_relay_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -2889,7 +2989,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3001,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3014,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{34}
+	return file_relay_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -2943,7 +3043,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3055,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3068,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{35}
+	return file_relay_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -3010,7 +3110,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3122,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3135,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{36}
+	return file_relay_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -3069,7 +3169,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3181,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3194,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{37}
+	return file_relay_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -3170,7 +3270,7 @@ type StoredCommit struct {
 
 func (x *StoredCommit) Reset() {
 	*x = StoredCommit{}
-	mi := &file_relay_proto_msgTypes[38]
+	mi := &file_relay_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3282,7 @@ func (x *StoredCommit) String() string {
 func (*StoredCommit) ProtoMessage() {}
 
 func (x *StoredCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[38]
+	mi := &file_relay_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3295,7 @@ func (x *StoredCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommit.ProtoReflect.Descriptor instead.
 func (*StoredCommit) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{38}
+	return file_relay_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StoredCommit) GetTarget() *Peer {
@@ -3222,7 +3322,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[39]
+	mi := &file_relay_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3334,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[39]
+	mi := &file_relay_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3347,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{39}
+	return file_relay_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -3275,7 +3375,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[40]
+	mi := &file_relay_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3387,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[40]
+	mi := &file_relay_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3400,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{40}
+	return file_relay_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -3485,7 +3585,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x06exists\x18\b \x01(\bR\x06exists\"3\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xd2\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xf4\x03\n" +
 	"\bProgress\x121\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1b.relay.fleet.Progress.PhaseR\x05phase\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\rR\x05moved\x12\x1c\n" +
@@ -3501,14 +3601,15 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"handshakes\x18\x10 \x01(\rR\n" +
 	"handshakes\x12\x18\n" +
-	"\aevicted\x18\x11 \x01(\rR\aevicted\"_\n" +
+	"\aevicted\x18\x11 \x01(\rR\aevicted\x12 \n" +
+	"\vunconfirmed\x18\x19 \x01(\rR\vunconfirmed\"_\n" +
 	"\x05Phase\x12\f\n" +
 	"\bPLANNING\x10\x00\x12\n" +
 	"\n" +
 	"\x06MOVING\x10\x01\x12\x1a\n" +
 	"\x16WAITING_FOR_STRAGGLERS\x10\x02\x12\x16\n" +
 	"\x12WAITING_FOR_FRONTS\x10\x03\x12\b\n" +
-	"\x04DONE\x10\x04\"\xee\x04\n" +
+	"\x04DONE\x10\x04\"\xbc\x05\n" +
 	"\bEnvelope\x12%\n" +
 	"\x04from\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x04from\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x0e\n" +
@@ -3524,11 +3625,18 @@ const file_relay_proto_rawDesc = "" +
 	"\x05query\x18\v \x01(\v2\x12.relay.fleet.EmptyH\x00R\x05query\x12-\n" +
 	"\x06recall\x18\f \x01(\v2\x13.relay.fleet.ClaimsH\x00R\x06recall\x12'\n" +
 	"\x04list\x18\x14 \x01(\v2\x11.relay.fleet.ListH\x00R\x04list\x12'\n" +
-	"\x04held\x18\x15 \x01(\v2\x11.relay.fleet.HeldH\x00R\x04held\x12\x14\n" +
+	"\x04held\x18\x15 \x01(\v2\x11.relay.fleet.HeldH\x00R\x04held\x120\n" +
+	"\areceipt\x18\r \x01(\v2\x14.relay.fleet.ReceiptH\x00R\areceipt\x12\x14\n" +
 	"\x05floor\x18\x16 \x01(\rR\x05floor\x12\x19\n" +
 	"\bextra_ns\x18\x1e \x01(\x03R\aextraNs\x12\x12\n" +
-	"\x04room\x18\x1f \x01(\rR\x04roomB\x06\n" +
-	"\x04body\"<\n" +
+	"\x04room\x18\x1f \x01(\rR\x04room\x12\x1a\n" +
+	"\breceipts\x18\x0e \x01(\bR\breceiptsB\x06\n" +
+	"\x04body\"\x80\x01\n" +
+	"\aReceipt\x12\x16\n" +
+	"\x06served\x18\x01 \x01(\rR\x06served\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\rR\x05ended\x12 \n" +
+	"\vunconfirmed\x18\x03 \x01(\rR\vunconfirmed\x12%\n" +
+	"\x03why\x18\x04 \x01(\v2\x13.relay.fleet.ReasonR\x03why\"<\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\fR\x04addr\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\":\n" +
@@ -3665,7 +3773,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_relay_proto_goTypes = []any{
 	(Reason_Code)(0),         // 0: relay.fleet.Reason.Code
 	(Progress_Phase)(0),      // 1: relay.fleet.Progress.Phase
@@ -3688,45 +3796,46 @@ var file_relay_proto_goTypes = []any{
 	(*MoveRequest)(nil),      // 18: relay.fleet.MoveRequest
 	(*Progress)(nil),         // 19: relay.fleet.Progress
 	(*Envelope)(nil),         // 20: relay.fleet.Envelope
-	(*Peer)(nil),             // 21: relay.fleet.Peer
-	(*Claims)(nil),           // 22: relay.fleet.Claims
-	(*Offer)(nil),            // 23: relay.fleet.Offer
-	(*Demand)(nil),           // 24: relay.fleet.Demand
-	(*Refuse)(nil),           // 25: relay.fleet.Refuse
-	(*Prepare)(nil),          // 26: relay.fleet.Prepare
-	(*Opening)(nil),          // 27: relay.fleet.Opening
-	(*Conn)(nil),             // 28: relay.fleet.Conn
-	(*Straggler)(nil),        // 29: relay.fleet.Straggler
-	(*Quiet)(nil),            // 30: relay.fleet.Quiet
-	(*List)(nil),             // 31: relay.fleet.List
-	(*Held)(nil),             // 32: relay.fleet.Held
-	(*HeldFlow)(nil),         // 33: relay.fleet.HeldFlow
-	(*Ended)(nil),            // 34: relay.fleet.Ended
-	(*Vote)(nil),             // 35: relay.fleet.Vote
-	(*Refusal)(nil),          // 36: relay.fleet.Refusal
-	(*Frozen)(nil),           // 37: relay.fleet.Frozen
-	(*Ticket)(nil),           // 38: relay.fleet.Ticket
-	(*Holdings)(nil),         // 39: relay.fleet.Holdings
-	(*StoredCommit)(nil),     // 40: relay.fleet.StoredCommit
-	(*Change)(nil),           // 41: relay.fleet.Change
-	(*Intents)(nil),          // 42: relay.fleet.Intents
-	nil,                      // 43: relay.fleet.GatewayStatus.CountersEntry
-	nil,                      // 44: relay.fleet.GatewayStatus.RoomEntry
-	(*workerlink.Cargo)(nil), // 45: relay.worker.Cargo
+	(*Receipt)(nil),          // 21: relay.fleet.Receipt
+	(*Peer)(nil),             // 22: relay.fleet.Peer
+	(*Claims)(nil),           // 23: relay.fleet.Claims
+	(*Offer)(nil),            // 24: relay.fleet.Offer
+	(*Demand)(nil),           // 25: relay.fleet.Demand
+	(*Refuse)(nil),           // 26: relay.fleet.Refuse
+	(*Prepare)(nil),          // 27: relay.fleet.Prepare
+	(*Opening)(nil),          // 28: relay.fleet.Opening
+	(*Conn)(nil),             // 29: relay.fleet.Conn
+	(*Straggler)(nil),        // 30: relay.fleet.Straggler
+	(*Quiet)(nil),            // 31: relay.fleet.Quiet
+	(*List)(nil),             // 32: relay.fleet.List
+	(*Held)(nil),             // 33: relay.fleet.Held
+	(*HeldFlow)(nil),         // 34: relay.fleet.HeldFlow
+	(*Ended)(nil),            // 35: relay.fleet.Ended
+	(*Vote)(nil),             // 36: relay.fleet.Vote
+	(*Refusal)(nil),          // 37: relay.fleet.Refusal
+	(*Frozen)(nil),           // 38: relay.fleet.Frozen
+	(*Ticket)(nil),           // 39: relay.fleet.Ticket
+	(*Holdings)(nil),         // 40: relay.fleet.Holdings
+	(*StoredCommit)(nil),     // 41: relay.fleet.StoredCommit
+	(*Change)(nil),           // 42: relay.fleet.Change
+	(*Intents)(nil),          // 43: relay.fleet.Intents
+	nil,                      // 44: relay.fleet.GatewayStatus.CountersEntry
+	nil,                      // 45: relay.fleet.GatewayStatus.RoomEntry
+	(*workerlink.Cargo)(nil), // 46: relay.worker.Cargo
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
 	5,  // 1: relay.fleet.FrontStatus.build:type_name -> relay.fleet.Build
 	6,  // 2: relay.fleet.Build.newest:type_name -> relay.fleet.Versions
 	6,  // 3: relay.fleet.Build.pinned:type_name -> relay.fleet.Versions
-	24, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
+	25, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
 	3,  // 6: relay.fleet.ArrivalsReport.cut_off:type_name -> relay.fleet.Reason
 	3,  // 7: relay.fleet.ArrivalsReport.doubt:type_name -> relay.fleet.Reason
-	21, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	22, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
 	3,  // 9: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	43, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	44, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	44, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	45, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
 	9,  // 12: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
 	5,  // 13: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
 	14, // 14: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
@@ -3735,78 +3844,80 @@ var file_relay_proto_depIdxs = []int32{
 	1,  // 17: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
 	3,  // 18: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
 	3,  // 19: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	21, // 20: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	21, // 21: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	23, // 22: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	25, // 23: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	26, // 24: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	35, // 25: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	22, // 20: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	22, // 21: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	24, // 22: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	26, // 23: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	27, // 24: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	36, // 25: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
 	2,  // 26: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
 	2,  // 27: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	22, // 28: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	31, // 29: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	32, // 30: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	22, // 31: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	24, // 32: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	24, // 33: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
-	3,  // 34: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	28, // 35: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	29, // 36: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	34, // 37: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	30, // 38: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	34, // 39: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
-	27, // 40: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
-	21, // 41: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	22, // 42: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	22, // 43: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	33, // 44: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	34, // 45: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
-	36, // 46: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 47: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	45, // 48: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
-	37, // 49: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
-	21, // 50: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	22, // 51: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	42, // 52: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	22, // 53: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	22, // 54: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	40, // 55: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	21, // 56: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	39, // 57: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	39, // 58: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	21, // 59: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	22, // 60: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	20, // 61: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 62: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 63: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	21, // 64: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
-	12, // 65: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	18, // 66: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 67: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 68: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	12, // 69: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	15, // 70: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	15, // 71: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
-	2,  // 72: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 73: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 74: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	11, // 75: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	11, // 76: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	10, // 77: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
-	19, // 78: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	19, // 79: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 80: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	19, // 81: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	13, // 82: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	17, // 83: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	16, // 84: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
-	4,  // 85: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 86: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	74, // [74:87] is the sub-list for method output_type
-	61, // [61:74] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	23, // 28: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	32, // 29: relay.fleet.Envelope.list:type_name -> relay.fleet.List
+	33, // 30: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
+	21, // 31: relay.fleet.Envelope.receipt:type_name -> relay.fleet.Receipt
+	3,  // 32: relay.fleet.Receipt.why:type_name -> relay.fleet.Reason
+	23, // 33: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	25, // 34: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	25, // 35: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
+	3,  // 36: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
+	29, // 37: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	30, // 38: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	35, // 39: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	31, // 40: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
+	35, // 41: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
+	28, // 42: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
+	22, // 43: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
+	23, // 44: relay.fleet.List.claim:type_name -> relay.fleet.Claims
+	23, // 45: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
+	34, // 46: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
+	35, // 47: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
+	37, // 48: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	3,  // 49: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
+	46, // 50: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
+	38, // 51: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
+	22, // 52: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	23, // 53: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	43, // 54: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	23, // 55: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	23, // 56: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	41, // 57: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	22, // 58: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	40, // 59: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	40, // 60: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	22, // 61: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	23, // 62: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	20, // 63: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 64: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 65: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	22, // 66: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
+	12, // 67: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	18, // 68: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 69: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 70: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	12, // 71: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	15, // 72: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	15, // 73: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 74: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 75: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 76: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	11, // 77: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	11, // 78: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	10, // 79: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
+	19, // 80: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	19, // 81: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 82: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	19, // 83: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	13, // 84: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	17, // 85: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	16, // 86: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	4,  // 87: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 88: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	76, // [76:89] is the sub-list for method output_type
+	63, // [63:76] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -3826,6 +3937,7 @@ func file_relay_proto_init() {
 		(*Envelope_Recall)(nil),
 		(*Envelope_List)(nil),
 		(*Envelope_Held)(nil),
+		(*Envelope_Receipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3833,7 +3945,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -111,6 +111,15 @@ type (
 		// ListKept asks for [Answered.Kept]. What is kept only for now counts once it has been for StayedFor.
 		ListKept  bool
 		StayedFor time.Duration
+		// Arrived narrows that to [Answered.Resuming] of these sockets, for a worker that understands it.
+		Arrived []SocketID
+	}
+
+	// PassReceipt tells a retiring worker what became of the sockets of one transfer. Another follows for each that ends later.
+	PassReceipt struct {
+		Handoff ID
+		Worker  WorkerID
+		Receipt Receipt
 	}
 
 	// Survey lists the beacons of the workers that exist, and may be answered by Surveyed.
@@ -158,6 +167,7 @@ type (
 		Handoff ID
 		Loans   []Loan
 		Discard bool // end the sockets silently first
+		Receipt bool // a PassReceipt will follow
 	}
 )
 
@@ -204,6 +214,7 @@ const (
 )
 
 func (Message) action()         {}
+func (PassReceipt) action()     {}
 func (SetRecord) action()       {}
 func (SetPhase) action()        {}
 func (SetBucket) action()       {}

@@ -16,6 +16,7 @@
 //	   │ COMMIT: one write to the gate         │
 //	   │ ── Decision ────────────────────────> │ activates; stores its claim
 //	   │ <────────────────────────────── Ack ──│
+//	   │ <────────────────────────── Receipt ──│ applications have taken them up
 //
 // Only the source decides. Before the commit it may abort alone, and after it
 // never. A target that has voted never guesses: it sends Query until it hears,

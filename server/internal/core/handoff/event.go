@@ -66,6 +66,12 @@ type (
 	// CheckWorkers polls the workers that have not answered lately, for [Node.Fitness].
 	CheckWorkers struct{}
 
+	// OpenAccounts begins a drain or a move. Its targets may run other releases than they did, so they earn its trust afresh.
+	OpenAccounts struct{}
+
+	// WaiveReceipts says that it is short of time. Its receipts are still counted, but nothing waits for them.
+	WaiveReceipts struct{}
+
 	// Retry is an operator's new command, which tries again the workers that have [Abandoned] connections.
 	Retry struct{}
 

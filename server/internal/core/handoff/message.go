@@ -31,6 +31,7 @@ type Offer struct {
 	Patient  bool     // an earlier attempt failed, so a longer freeze is better than no move
 
 	AllServices bool // a target that lacks any of them is to refuse
+	NoReceipt   bool // the source would not understand one
 }
 
 // Demand is how many sockets of one service an Offer may bring.
@@ -53,6 +54,8 @@ type Admit struct {
 	Extra time.Duration
 	// Room is for how many unfinished handshakes. An agent that cannot finish another's has none.
 	Room int
+	// NoReceipt says that the target sends none.
+	NoReceipt bool
 }
 
 // Refuse turns down an Offer or a Prepare.
@@ -124,6 +127,14 @@ type Decision struct{ Commit bool }
 // Ack says that a commit is applied and its claims are stored.
 type Ack struct{}
 
+// A Receipt says what became of the connections of a commit, if it had any. It is sent once, before or after the Ack.
+type Receipt struct {
+	Served      int           // an application has taken them up, or has rightly finished with them
+	Ended       int           // it could not carry on with them
+	Unconfirmed int           // their worker went away first
+	Why         reason.Reason // unless all were served
+}
+
 // Query asks for a Decision again.
 type Query struct{}
 
@@ -164,6 +175,7 @@ func (Prepare) body()  {}
 func (Vote) body()     {}
 func (Decision) body() {}
 func (Ack) body()      {}
+func (Receipt) body()  {}
 func (Query) body()    {}
 func (Recall) body()   {}
 func (List) body()     {}

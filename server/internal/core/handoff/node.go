@@ -55,6 +55,9 @@ type Node struct {
 	eagerUntil    time.Duration // till then, a socket is waiting to be asked for
 	endedHere     int           // stragglers
 	abandoned     Abandonments
+	accounts      []*account
+	waived        bool        // see WaiveReceipts
+	arrived       []*delivery // until their receipts are sent, and for takeUpTime
 	cutOffs       []*cutOff
 	missing       []*worker                   // they lost their links just as connections arrived
 	sinceCommit   *barrier                    // a new one with each commit from here
@@ -97,6 +100,8 @@ func (n *Node) TickInterval() time.Duration {
 		return targetsTick
 	case n.publishing.wanted():
 		return briskTick
+	case n.hasSharesToPoll():
+		return targetsTick
 	case n.hurried:
 		return hurriedSweep
 	}
@@ -126,6 +131,7 @@ func (e Tick) apply(n *Node) {
 	n.placeReports()
 	n.settleSuspended()
 	n.tendMemories()
+	n.tendDeliveries()
 	n.sweep()
 	n.takeInherited()
 	n.tendStragglers()
@@ -144,6 +150,8 @@ func (m Message) apply(n *Node) {
 		n.offered(m, body)
 	case Recall:
 		n.recalled(m.From.Addr, body.Claim)
+	case Receipt:
+		n.received(m, body)
 	case List:
 		n.list(m.From, m.ID, body)
 	case Held:
@@ -220,12 +228,16 @@ func (n *Node) resume(id ID, verdicts []Verdict) {
 }
 
 func (n *Node) release(id ID, loans []Loan, discard bool) {
-	for _, l := range loans {
+	n.releaseAs(Release{Handoff: id, Loans: loans, Discard: discard})
+}
+
+func (n *Node) releaseAs(r Release) {
+	for _, l := range r.Loans {
 		n.unplaced = slices.DeleteFunc(n.unplaced, reports(l))
 	}
-	if len(loans) > 0 {
-		n.unsettled[id]++
-		n.do(Release{Handoff: id, Loans: loans, Discard: discard})
+	if len(r.Loans) > 0 {
+		n.unsettled[r.Handoff]++
+		n.do(r)
 	}
 }
 

@@ -26,10 +26,10 @@ func (s *source) candidates() []*entry {
 		return []*entry{s.only}
 	}
 	var entries []*entry
-	room := min(s.spareLoans(), maxLoansPerHandoff)
+	room, most := min(s.spareLoans(), maxLoansPerHandoff), s.mayCarry()
 	for _, b := range s.parts {
 		for _, e := range b.entries {
-			if s.mayLeave(e) && !e.alone && len(e.group.members) <= room {
+			if len(entries) < most && s.mayLeave(e) && !e.alone && len(e.group.members) <= room {
 				entries, room = append(entries, e), room-len(e.group.members)
 			}
 		}

@@ -157,6 +157,10 @@ func (g *gateway) perform(action handoff.Action) handoff.Event {
 	switch a := action.(type) {
 	case handoff.Message:
 		g.sent, g.inFlight = append(g.sent, a), append(g.inFlight, a)
+	case handoff.Poll:
+		if a.Arrived != nil {
+			return handoff.Answered{Loan: handoff.Loan{Handoff: a.ID, Worker: a.Worker}}
+		}
 	case handoff.SetRecord:
 		g.remains.Records[a.Slot] = a.Record
 	case handoff.SetPhase:

@@ -138,7 +138,9 @@ func (n *Node) followUp(b *bucket, others ...*bucket) bool {
 	}
 	s := &source{Node: n, scope: &stragglers{}, turn: usual, parts: []*bucket{b}, peer: steering.Peer{Addr: b.route.Peer}}
 	if len(s.candidates()) == 0 {
-		s.only = find(b.entries, n.mayLeave)
+		if s.mayCarry() > 0 {
+			s.only = find(b.entries, n.mayLeave)
+		}
 		if s.only == nil && !news {
 			return false
 		}

@@ -32,18 +32,19 @@ type target struct {
 	room      int      // promised, for unfinished handshakes
 	size      int      // of its snapshots; a guess until they come
 
-	state    targetState
-	deadline time.Duration
-	admitted time.Duration
-	extra    time.Duration // for slow workers to adopt
-	askedAt  time.Duration // when they were asked to
-	votedAt  time.Duration
-	arriving loans // in the order of the Restore
-	loans    loans
-	adopters []*worker // of its loans, at the vote
-	refused  []Refusal
-	doomed   bool   // discard as soon as the restore is done
-	storedAt uint64 // the version of the holdings that has its claims
+	state     targetState
+	deadline  time.Duration
+	admitted  time.Duration
+	extra     time.Duration // for slow workers to adopt
+	askedAt   time.Duration // when they were asked to
+	votedAt   time.Duration
+	arriving  loans // in the order of the Restore
+	loans     loans
+	adopters  []*worker // of its loans, at the vote
+	refused   []Refusal
+	noReceipt bool   // as in the Offer
+	doomed    bool   // discard as soon as the restore is done
+	storedAt  uint64 // the version of the holdings that has its claims
 }
 
 func (t *target) receive(body Body) {
@@ -195,7 +196,7 @@ func (t *target) vote() {
 	for _, e := range t.heldFlows() {
 		t.do(SetFlow{e.flow, e.route})
 	}
-	t.noteAdopters()
+	t.adopters = t.workersOf(t.loans)
 	t.state, t.votedAt, t.deadline = voted, t.now, t.now+retryInterval
 	if t.finishes() {
 		t.receive(Decision{Commit: len(t.loans) > 0})
@@ -208,6 +209,9 @@ func (t *target) activate() {
 	t.state = active
 	t.do(SetPhase{t.slot, steering.Active})
 	t.noteArrivals()
+	if len(t.loans) > 0 && !t.noReceipt && !t.finishes() {
+		t.deliver(&delivery{id: t.id, source: t.peer}, t.loans, t.adopters)
+	}
 	t.resume(t.id, t.loans.giveBack())
 	t.loans = nil
 	t.takeOver()

@@ -20,12 +20,13 @@ type arrival struct {
 	answered bool // the worker has since
 }
 
-func (t *target) noteAdopters() {
-	for _, w := range t.workers {
-		if slices.ContainsFunc(t.loans, func(l *loan) bool { return l.Worker == w.id }) {
-			t.adopters = append(t.adopters, w)
+func (n *Node) workersOf(ls loans) (workers []*worker) {
+	for _, w := range n.workers {
+		if slices.ContainsFunc(ls, func(l *loan) bool { return l.Worker == w.id }) {
+			workers = append(workers, w)
 		}
 	}
+	return workers
 }
 
 func (t *target) noteArrivals() {
@@ -77,6 +78,12 @@ func (n *Node) LastInDoubt(source netip.Addr) (why reason.Reason, at time.Durati
 	for i, w := range slices.Concat(n.missing, n.workers) {
 		if a := w.arrivalFrom(source); a != nil && (i < len(n.missing) || !a.answered) && a.at >= at {
 			why, at = w.hang(), a.at
+		}
+	}
+	for _, d := range n.arrived {
+		silent := find(d.shares, func(s *share) bool { return !s.done && s.poll != nil && n.now > s.poll.at+takeUpTime/2 })
+		if silent != nil && d.source.Addr == source && d.at >= at {
+			why, at = silent.worker.hang(), d.at
 		}
 	}
 	return why, at

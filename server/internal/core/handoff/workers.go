@@ -31,6 +31,7 @@ type worker struct {
 	abandons   bool // it has since the last Retry
 	slowness   slowness
 	arrivals   []*arrival // one for each source
+	account    account    // of what it has passed on, once it is retiring
 
 	barriers     []*barrier    // that it has yet to pass
 	check        *barrier      // of its fitness, if it has answered nothing since
@@ -184,6 +185,7 @@ func (l Left) apply(n *Node) {
 	}
 	n.workers = remove(n.workers, w)
 	n.miss(w)
+	n.doubtShares(w)
 	n.distrustPolls()
 	w.process.room += w.others // its next link reports them again
 	n.suspended = slices.DeleteFunc(n.suspended, func(p Suspended) bool { return p.Worker == w.id })

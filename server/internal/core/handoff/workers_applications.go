@@ -37,7 +37,9 @@ func (a Abandoned) apply(n *Node) {
 		w.abandons = true
 		n.abandoned = Abandonments{n.abandoned.Count + 1, w.abandonment()}
 	case e != nil && e.worker == w:
-		n.noteCutOff(e.bucket.cameFrom, n.now, w.failedToResume())
+		if d := n.countEnded(w, a.Socket); d == nil || d.retiring == nil {
+			n.noteCutOff(e.bucket.cameFrom, n.now, w.failedToResume())
+		}
 	}
 }
 

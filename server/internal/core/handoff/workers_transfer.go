@@ -28,6 +28,7 @@ const (
 type transfer struct {
 	*Node
 	id       ID
+	retiring *worker // nil if an earlier agent began it
 	slot     steering.Slot
 	state    transferState
 	deadline time.Duration
@@ -64,31 +65,52 @@ func (n *Node) retireWorkers() {
 	if running >= maxTransfers || !n.transferring() {
 		return
 	}
+	for _, w := range n.workers {
+		if w.retiring && w.yields() && w.conns > 0 {
+			running += n.retire(w, maxTransfers-running)
+		}
+	}
+}
+
+// retire starts at most so many transfers from w, as far as its window allows.
+func (n *Node) retire(w *worker, most int) (started int) {
+	room := w.account.window(n.now).Room()
+	for _, t := range n.transfers {
+		// One that has failed before may be waited for at length, and must not keep the rest from their turn.
+		if t.retiring == w && t.undecided() && (t.state == distributing || !t.from[0].entry.alone) {
+			room -= len(t.from)
+		}
+	}
+	if room <= 0 || most <= 0 {
+		return 0
+	}
 	var batch []*entry
 	for _, b := range n.met {
 		if b.busy {
 			continue
 		}
 		for _, e := range b.entries {
-			if !n.movable(e) || !e.worker.retiring || n.roomiest(e.kind()) == nil {
+			if e.worker != w || !n.movable(e) || n.roomiest(e.kind()) == nil {
 				continue
 			}
 			if e.alone {
 				n.startTransfer([]*entry{e}, min(e.tries, maxPatience))
-			} else if batch = append(batch, e); len(batch) == maxTransferSize {
+			} else if batch = append(batch, e); len(batch) == min(room, maxTransferSize) {
 				n.startTransfer(batch, 0)
-				batch = nil
+				batch, room = nil, room-len(batch)
 			} else {
 				continue
 			}
-			if running++; running >= maxTransfers {
-				return
+			if started++; started == most || room == 0 {
+				return started
 			}
 		}
 	}
 	if len(batch) > 0 {
 		n.startTransfer(batch, 0)
+		started++
 	}
+	return started
 }
 
 func (n *Node) startTransfer(entries []*entry, patience int) {
@@ -99,7 +121,7 @@ func (n *Node) startTransfer(entries []*entry, patience int) {
 	if !ok {
 		return
 	}
-	t := &transfer{Node: n, id: n.newID(), slot: slot, deadline: n.now + yieldTimeout<<patience}
+	t := &transfer{Node: n, id: n.newID(), retiring: entries[0].worker, slot: slot, deadline: n.now + yieldTimeout<<patience}
 	n.transfers = append(n.transfers, t)
 	for _, e := range entries {
 		t.from = append(t.from, n.borrow(t.id, e, Exiting))
@@ -165,7 +187,9 @@ func (t *transfer) distribute() {
 func (t *transfer) decide(failures loans) {
 	if t.took = len(failures) == 0; t.took {
 		t.do(SetPhase{t.slot, steering.Committed})
-		t.release(t.id, t.from.names(), false)
+		t.releaseAs(Release{Handoff: t.id, Loans: t.from.names(), Receipt: true})
+		t.retiring.account.expect(t.now, t.id, len(t.to))
+		t.deliver(&delivery{id: t.id, retiring: t.retiring}, t.to, t.workersOf(t.to))
 		t.resume(t.id, t.to.giveBack())
 	} else {
 		t.undo()

@@ -130,9 +130,12 @@ func (p *Pace) End(now time.Time, b placement.Batch, d handoff.Decided) {
 	p.window.end(b, d, p.terms(now))
 }
 
+// Overdue reports whether the operation is so late that it puts time first.
+func (p *Pace) Overdue(now time.Time) bool { return now.Sub(p.begun) >= p.overdue.due(p.spent) }
+
 func (p *Pace) terms(now time.Time) terms {
 	switch {
-	case now.Sub(p.begun) >= p.overdue.due(p.spent):
+	case p.Overdue(now):
 		return overdue
 	case p.hurried || p.Late(now):
 		return hurried

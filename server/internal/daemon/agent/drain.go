@@ -95,6 +95,14 @@ func (g drainGateway) Announce() {
 	})
 }
 
+func (g drainGateway) OpenAccounts() { g.mail.post(handoff.OpenAccounts{}) }
+
+func (g drainGateway) WaiveReceipts() { g.mail.post(handoff.WaiveReceipts{}) }
+
+func (g drainGateway) Accounts() map[netip.Addr]handoff.Account {
+	return ask(g.mail, (*handoff.Node).Accounts)
+}
+
 func (g drainGateway) Intend(plan handoff.Intend) { g.mail.post(plan) }
 
 func (g drainGateway) Handoff(buckets []steering.Bucket, patience int) handoff.Decided {

@@ -40,7 +40,7 @@ func (s *workerServer) greet(w *worker, hello *workerlink.Hello, fd int) (_ hand
 	if hello.Beacon != "" && !workerlink.IsBeacon(hello.Beacon, hello.Port) {
 		return handoff.Joined{}, errors.New("the beacon must be named PORT/TAG, with the link's own port")
 	}
-	w.port, w.pairs = uint16(hello.Port), hello.Pairs
+	w.port, w.pairs, w.wantsReceipts = uint16(hello.Port), hello.Pairs, hello.WantsReceipts
 	w.user = s.ops.users.withID(w.uid).name
 	w.barred = !s.policy.admits(w.uid, w.user)
 	w.forRoot = namesUser(s.policy.ForRoot, w.uid, w.user)

@@ -55,6 +55,9 @@ func (g drainGateway) unmovableFlows(ctx context.Context) (map[steering.Flow]rea
 // poll asks for socket 0. No worker holds that, and it must say so.
 func (w *worker) poll(p handoff.Poll) {
 	ask := &workerlink.Yield{Handoff: uint64(p.ID), Unhurried: true, ListKept: p.ListKept, StayedFor: int64(p.StayedFor)}
+	for _, socket := range p.Arrived {
+		ask.Arrived = append(ask.Arrived, cookieOf(socket))
+	}
 	w.send(&workerlink.Message{Body: &workerlink.Message_Yield{Yield: ask}}, workerlink.NoFD)
 }
 

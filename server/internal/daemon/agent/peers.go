@@ -57,7 +57,7 @@ func (l *loop) send(m handoff.Message) {
 // isSmall includes what a flood has sent for each of thousands of buckets every second.
 func isSmall(body handoff.Body) bool {
 	switch b := body.(type) {
-	case handoff.Offer, handoff.Admit, handoff.Vote, handoff.Decision, handoff.Ack, handoff.Recall:
+	case handoff.Offer, handoff.Admit, handoff.Vote, handoff.Decision, handoff.Ack, handoff.Receipt, handoff.Recall:
 		return true
 	case handoff.Prepare:
 		const perFlow = 64 // bytes, about

@@ -149,6 +149,6 @@ func encodeProgress(p drain.Progress) *wire.Progress {
 	return &wire.Progress{
 		Id: p.ID, WaitingFor: wire.EncodeReasons(p.WaitingFor), PassedOver: wire.EncodeReasons(p.PassedOver),
 		Phase: wire.Progress_Phase(p.Phase), Moved: uint32(p.Moved), Remaining: uint32(p.Remaining), Aborted: uint32(p.Aborted), Seconds: p.Elapsed.Seconds(),
-		Ended: uint32(p.Ended), Handshakes: uint32(p.Handshakes), Evicted: uint32(p.Evicted),
+		Ended: uint32(p.Ended), Handshakes: uint32(p.Handshakes), Evicted: uint32(p.Evicted), Unconfirmed: uint32(p.Unconfirmed),
 	}
 }

@@ -24,8 +24,9 @@ type worker struct {
 	proven  bool // it listens on port, for a VIP
 	pairs   bool // it is a proxy, and gives each client one leg
 
-	beaconless bool
-	inherited  *repair.Inherited // its listener's options, or nil
+	beaconless    bool
+	wantsReceipts bool
+	inherited     *repair.Inherited // its listener's options, or nil
 }
 
 // cookieBits is more than the kernel's counter of cookies will ever need.
@@ -71,8 +72,15 @@ func (w *worker) resume(v handoff.Verdict) {
 	w.send(&wl.Message{Body: &wl.Message_Resume{Resume: resume}}, wl.NoFD)
 }
 
-func (w *worker) release(l handoff.Loan) {
-	w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket)}}}, wl.NoFD)
+func (w *worker) release(l handoff.Loan, receipt bool) {
+	w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket), Receipt: receipt}}}, wl.NoFD)
+}
+
+func (w *worker) passReceipt(p handoff.PassReceipt) {
+	if r := p.Receipt; w != nil && w.wantsReceipts {
+		told := &wl.Receipt{Handoff: uint64(p.Handoff), Ended: uint32(r.Ended), Unconfirmed: uint32(r.Unconfirmed), Reason: r.Why.Text}
+		w.send(&wl.Message{Body: &wl.Message_Receipt{Receipt: told}}, wl.NoFD)
+	}
 }
 
 func (w *worker) tellVIPs(vips []netip.Addr) {

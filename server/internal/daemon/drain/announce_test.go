@@ -12,7 +12,7 @@ import (
 
 // A stationaryGateway has two connections of a server that has not opted in, and one of them closes.
 type stationaryGateway struct {
-	Gateway
+	unaccounted
 	closes, told time.Time
 }
 
@@ -33,7 +33,7 @@ func TestNoServerIsToldOfADrainThatIsAboutToFail(t *testing.T) {
 			g := &stationaryGateway{closes: time.Now().Add(closes)}
 			op := &Operation{gateway: g, isDrain: true}
 			op.logStart(slog.New(slog.DiscardHandler))
-			err := op.empty(t.Context(), nil)
+			err := op.empty(t.Context(), flatOut())
 			if ago := time.Since(g.told); err == nil || ago < 500*time.Millisecond || ago > 2*time.Second {
 				t.Errorf("with a close after %v, it told the servers %v before it ended with: %v", closes, ago, err)
 			}

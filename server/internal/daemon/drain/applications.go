@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/pace"
-	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
@@ -43,44 +42,27 @@ func (op *Operation) checkAbandoned(s State) error {
 		return reason.CutOff.Becausef("it was stopped after %d connections ended when asked to move. Their clients were cut off: %v; %s",
 			lost, s.Abandoned.Latest, remedyForAbandoning)
 	}
+	op.readReceipts()
 	return op.cutOff
 }
 
-// A trial keeps an operation from asking for many connections before one has moved, since the server
-// may close all that it is asked for. Neither quick handoffs of empty buckets nor lateness says otherwise.
-type trial struct {
-	asking  int  // handoffs under way that have connections
-	doubted bool // one has left them all behind
-	passed  bool
-	silent  int // connections whose workers have not answered
-	waited  bool
+// silence is what an operation has seen of a server that has stalled, while no connection has moved.
+type silence struct {
+	conns  int // whose workers have not answered
+	waited bool
 }
 
-// onTrial is how many handoffs may ask at once until then.
-const onTrial = 3
-
-func (t *trial) allows() bool {
-	return t.passed || t.asking == 0 || t.asking < onTrial && (!t.doubted || t.waited)
-}
-
-func (t *trial) begin(b placement.Batch) { t.asking += min(b.Conns, 1) }
-
-func (t *trial) end(b placement.Batch, d handoff.Decided) {
-	t.asking, t.silent = t.asking-min(b.Conns, 1), t.silent+d.Silent
-	t.doubted, t.passed = t.doubted || d.Stayed > 0, t.passed || d.Moved > 0
-}
-
-// silencePatience is how long a trial waits for a worker that has stalled. One that is paused must not keep its buckets for long.
+// silencePatience is how long it waits for such a server. One that is paused must not keep its buckets for long.
 const silencePatience = 3 * time.Second
 
 // awaitAnswer waits, once, to see what a stalled server does with the connections that it has been asked for.
 // Asking for more would only add to those that it may close when it wakes.
-func (op *Operation) awaitAnswer(ctx context.Context) {
-	t := &op.trial
-	if t.passed || t.waited || t.silent < pace.Batch || op.deadline > 0 {
+func (op *Operation) awaitAnswer(ctx context.Context, d handoff.Decided) {
+	quiet := &op.silence
+	if quiet.conns += d.Silent; quiet.waited || quiet.conns < pace.Batch || op.deadline > 0 || !op.credit.isBlank() {
 		return
 	}
-	t.waited = true
+	quiet.waited = true
 	for begun := time.Now(); ctx.Err() == nil && time.Since(begun) < silencePatience; sleep(ctx, 5*time.Millisecond) {
 		if s := op.gateway.State(); s.Moved > op.before.Moved || s.Abandoned.Count > op.before.Abandoned.Count {
 			return

@@ -18,7 +18,7 @@ const crowded = 2000
 
 // A mistakenGateway's server closes every connection that it is asked for. The agent hears of that after 50 ms.
 type mistakenGateway struct {
-	Gateway
+	unaccounted
 	lost  atomic.Int64
 	heard atomic.Bool
 }
@@ -63,7 +63,7 @@ func TestADrainRisksFewClientsUntilOneHasMoved(t *testing.T) {
 
 // A stalledGateway's server reads nothing until it wakes, and then closes all that it was asked for.
 type stalledGateway struct {
-	Gateway
+	unaccounted
 	wakes time.Time
 	asked atomic.Int64
 }

@@ -11,8 +11,12 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
+
+// Receipts come as an operation goes (receipts.go). At its end it also asks its targets, for what no receipt has: a loss that
+// came later, or while their agents were away, or in an earlier try.
 
 // Arrivals is what a target says of the connections that this gateway has moved to it.
 type Arrivals struct {
@@ -24,12 +28,7 @@ type Arrivals struct {
 	DoubtSince time.Time     // when the last of the connections in doubt arrived
 }
 
-const (
-	// resumePatience is how long a target's servers have to say that they cannot carry on with a connection.
-	resumePatience = 10 * time.Second
-
-	remedyForCutOff = "that server's log says why; another try may lose more"
-)
+const remedyForCutOff = "that server's log says why; another try may lose more"
 
 // askTargets notes whether a target has ended a connection that it got from this operation. It waits for
 // those that are being taken up, but not for a target that cannot say.
@@ -42,6 +41,7 @@ func (op *Operation) confirmArrivals(ctx context.Context) error {
 }
 
 func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
+	op.readReceipts()
 	targets := op.filled
 	if left := op.before.LeftBehind; len(left) > 0 { // these follow buckets that an earlier operation moved
 		targets = slices.AppendSeq(slices.Clone(targets), maps.Keys(op.gateway.Away(slices.Collect(maps.Keys(left)))))
@@ -68,8 +68,10 @@ func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 			})
 		}
 	}
-	_ = op.waitWhile(askingTargets, func() error { asking.Wait(); return nil })
-	op.cutOff = cmp.Or(lost...)
+	_ = op.waitWhile(awaitingReceipts, func() error { asking.Wait(); return nil })
+	if op.cutOff = cmp.Or(lost...); insist && !op.credit.waived {
+		op.awaitReceipts(ctx)
+	}
 	for i, g := range known {
 		if lost[i] != nil {
 			op.cutters = append(op.cutters, g.Peer)
@@ -78,19 +80,18 @@ func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 	return cmp.Or(op.cutOff, cmp.Or(unknown...))
 }
 
-var askingTargets = reason.Busy.Because("its targets have yet to say that they serve what has moved")
-
 func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool) error {
-	begun, patience := time.Now(), resumePatience
+	begun, patience := time.Now(), handoff.ResumePatience
 	if op.limit() > 0 {
 		patience = min(patience, op.timeLeft()/4)
 	}
 	var doubt reason.Reason
+	var away bool
 	for pause := 5 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 200*time.Millisecond) {
 		a, err := op.gateway.Arrivals(ctx, g.Addr)
-		switch {
+		switch away = err != nil; {
 		case a.CutOff.Given() && a.At.After(op.begun.Add(-op.sinceFirstTry)):
-			return reason.CutOff.Becausef("it was stopped after connections ended as they arrived on %s. Their clients were cut off: %v; %s", g.Name, a.CutOff, remedyForCutOff)
+			return cutOffAt(g, a.CutOff)
 		case err != nil && (!insist || !op.isUp(g.Addr)):
 			return nil // if it is down, its clients' fate is that host's
 		case err != nil: // its last answer stands
@@ -100,16 +101,18 @@ func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool
 		default:
 			doubt = reason.Reason{}
 		}
-		// A drain must be able to go round an agent that stays away.
 		if !doubt.Given() && (err == nil && a.Resuming == 0 || time.Since(begun) >= patience) {
-			return nil
+			break
 		}
 		sleep(ctx, pause)
 	}
-	if !doubt.Given() {
-		return nil
+	switch {
+	case doubt.Given():
+		return fmt.Errorf("the connections have moved, but %s has not said that it serves them: %w", g.Name, doubt)
+	case away:
+		return op.noReceipt(g)
 	}
-	return fmt.Errorf("the connections have moved, but %s has not said that it serves them: %w", g.Name, doubt)
+	return nil
 }
 
 func (op *Operation) isUp(addr netip.Addr) bool {

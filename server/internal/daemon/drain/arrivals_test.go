@@ -11,17 +11,22 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
 // A mutedGateway's one target cannot say what became of its arrivals, for a while.
 type mutedGateway struct {
-	Gateway
+	unaccounted
 	until       time.Time
 	worker, off bool // only its worker is silent; its host is found to be off in the end
 	then        Arrivals
+	owed        int // connections that it has acknowledged, and sent no receipt for
+}
+
+func (g mutedGateway) Accounts() map[netip.Addr]handoff.Account {
+	return map[netip.Addr]handoff.Account{{}: {Owed: g.owed}}
 }
 
 func (g mutedGateway) Known() []fleet.Gateway {
@@ -48,10 +53,11 @@ func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
 		silence time.Duration
 		want    reason.Code
 	}{
-		"its worker stays away":  {mutedGateway{worker: true}, time.Hour, reason.NoWorker},
-		"its agent returns":      {mutedGateway{}, 5 * time.Second, reason.None},
-		"it returns with a loss": {mutedGateway{then: Arrivals{CutOff: reason.CutOff.Because("a panic")}}, 5 * time.Second, reason.CutOff},
-		"its host is off":        {mutedGateway{off: true}, 3 * time.Second, reason.None},
+		"its worker stays away":                     {mutedGateway{worker: true}, time.Hour, reason.NoWorker},
+		"its agent returns":                         {mutedGateway{owed: 1}, 5 * time.Second, reason.None},
+		"it returns with a loss":                    {mutedGateway{then: Arrivals{CutOff: reason.CutOff.Because("a panic")}}, 5 * time.Second, reason.CutOff},
+		"its host is off":                           {mutedGateway{off: true, owed: 1}, 3 * time.Second, reason.None},
+		"its agent stays away, and owes no receipt": {mutedGateway{}, time.Hour, reason.None},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
@@ -67,14 +73,13 @@ func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
 }
 
 func TestADrainDoesNotSucceedWhileATargetsAgentStaysAway(t *testing.T) {
-	bug := testkit.KnownBug(t, "V5c")
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
 		defer cancel()
-		op := &Operation{gateway: mutedGateway{until: time.Now().Add(time.Hour)}}
+		op := &Operation{gateway: mutedGateway{until: time.Now().Add(time.Hour), owed: 1}}
 		op.logStart(slog.New(slog.DiscardHandler))
 		if op.askTarget(ctx, fleet.Gateway{Name: "gw2"}, true) == nil {
-			bug.Errorf("it finds that no client was cut off, though the target could not be asked")
+			t.Errorf("it finds that no client was cut off, though the target could not be asked")
 		}
 		if said := fmt.Sprint(op.soFar().WaitingFor); !strings.Contains(said, "gw2 cannot be asked") {
 			t.Errorf("it does not name that target: %s", said)

@@ -20,7 +20,7 @@ import (
 
 // A swellingGateway has traffic that trebles every second, and one target that takes everything.
 type swellingGateway struct {
-	Gateway
+	unaccounted
 	begun time.Time
 
 	mu   sync.Mutex

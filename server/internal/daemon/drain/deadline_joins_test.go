@@ -117,7 +117,7 @@ func (g *lastGateway) SetMode(ctx context.Context, mode fleet.Mode) error {
 func TestTheLastGatewayServesAgainHoweverShortItsDeadline(t *testing.T) {
 	for _, deadline := range []time.Duration{time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
-			g := &lastGateway{strandedGateway{other: fleet.Gateway{Mode: fleet.Draining, Life: fleet.Alive}}, fleet.Serving}
+			g := &lastGateway{strandedGateway{pinnedGateway: &pinnedGateway{}, other: fleet.Gateway{Mode: fleet.Draining, Life: fleet.Alive}}, fleet.Serving}
 			op, _ := New(t.Context(), g, slog.New(slog.DiscardHandler)).Drain(t.Context(), Request{Deadline: deadline, GoingDown: true})
 			if err := op.Err(); err == nil || g.mode != fleet.Serving {
 				t.Errorf("with a deadline of %v it is %s: %v", deadline, g.mode, err)

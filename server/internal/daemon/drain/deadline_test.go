@@ -18,7 +18,7 @@ type lateTimer struct{ context.Context }
 
 func (lateTimer) Deadline() (time.Time, bool) { return time.Now().Add(-time.Millisecond), true }
 
-type outOfTime struct{ Gateway }
+type outOfTime struct{ unaccounted }
 
 func (outOfTime) Probe(context.Context, fleet.Gateway) (placement.Target, error) {
 	return placement.Target{}, context.DeadlineExceeded
@@ -59,7 +59,7 @@ func TestADeadlineIsSpentOnlyOnATargetThatMayComeBack(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			other.Incarnation = 7
-			op, _ := New(t.Context(), strandedGateway{other: other}, slog.New(slog.DiscardHandler)).Drain(t.Context(), Request{Deadline: time.Minute, GoingDown: true})
+			op, _ := New(t.Context(), strandedGateway{pinnedGateway: &pinnedGateway{}, other: other}, slog.New(slog.DiscardHandler)).Drain(t.Context(), Request{Deadline: time.Minute, GoingDown: true})
 			if err := op.Err(); err == nil || op.Progress().Elapsed >= time.Minute != waits {
 				t.Errorf("beside %+v it ended after %v: %v", other, op.Progress().Elapsed, err)
 			}

@@ -116,6 +116,7 @@ func (op *Operation) empty(ctx context.Context, pacer *pace.Pace) error {
 		} else if err != nil || s.Empty() {
 			return err
 		}
+		op.waiveIfLate(pacer)
 		watch.delivered(s.Deliveries)
 		watch.await(s.Unheard+len(s.Awaited) > 0)
 		watch.spare(s.awaitsOnlyHandshakes())

@@ -40,6 +40,10 @@ type Gateway interface {
 	Intend(handoff.Intend)
 	// Handoff runs one handoff as far as its decision.
 	Handoff(buckets []steering.Bucket, patience int) handoff.Decided
+	// Accounts has each target's receipts since OpenAccounts.
+	Accounts() map[netip.Addr]handoff.Account
+	OpenAccounts()
+	WaiveReceipts()
 
 	Traffic() Traffic
 

@@ -20,7 +20,7 @@ import (
 
 // A pinnedGateway has no bucket, and stragglers that stay until they are evicted, or all end.
 type pinnedGateway struct {
-	Gateway
+	unaccounted
 	ends   time.Time
 	absent []string
 	others []fleet.Gateway

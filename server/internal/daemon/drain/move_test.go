@@ -11,7 +11,7 @@ import (
 )
 
 // A stuckGateway has stragglers of two buckets that never follow.
-type stuckGateway struct{ Gateway }
+type stuckGateway struct{ unaccounted }
 
 func (stuckGateway) State() (s State) {
 	s.Stragglers, s.Stored, s.LeftBehind = 10, true, map[steering.Bucket]int{1: 7, 2: 3}

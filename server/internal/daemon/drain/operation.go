@@ -55,12 +55,15 @@ type Operation struct {
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
 
+	unconfirmed atomic.Int64
+
 	watch       *watchdog         // only its own goroutine writes this
 	emptied     time.Time         // when its last bucket left, if it has; only its own goroutine uses this
 	foundNone   bool              // at its last look for targets; only its own goroutine uses this
 	was         fleet.Mode        // as a drain began; likewise
 	tookPartial bool              // likewise
-	trial       trial             // only its own goroutine uses this
+	credit      credit            // likewise
+	silence     silence           // likewise
 	sent        []steering.Bucket // those that it has committed; only its own goroutine uses this
 	filled      []netip.Addr      // the gateways that it has given buckets; likewise
 	cutOff      error             // one of them has ended connections; likewise
@@ -103,11 +106,14 @@ type Progress struct {
 	Elapsed    time.Duration
 	WaitingFor []reason.Reason // what holds it up just now
 	PassedOver []reason.Reason // why gateways that are serving get nothing
+
+	Unconfirmed int // those of Moved that have no receipt
 }
 
 func (op *Operation) start(d *Drainer) {
 	op.gateway, op.begun, op.done = d.gateway, time.Now(), make(chan struct{})
 	op.record = placement.Record{}
+	op.gateway.OpenAccounts()
 	op.answerForFirstTry()
 	asked := !op.automatic && !op.refill && op.cutOff == nil
 	if asked {
@@ -225,7 +231,7 @@ func (op *Operation) Progress() Progress {
 	}
 	s := op.gateway.State()
 	p := op.soFar()
-	p.Evicted = int(op.evicted.Load())
+	p.Evicted, p.Unconfirmed = int(op.evicted.Load()), int(op.unconfirmed.Load())
 	p.Ended, p.Handshakes = max(s.Ended-op.before.Ended-p.Evicted, 0), int(op.handshakes.Load())
 	p.Moved, p.Aborted, p.Elapsed = s.Moved-op.before.Moved, s.Aborted-op.before.Aborted, time.Since(op.begun)
 	switch {

@@ -15,7 +15,7 @@ import (
 
 // A slowGateway passes on one straggler a second, until only the stuck one is left.
 type slowGateway struct {
-	Gateway
+	unaccounted
 	begun      time.Time
 	stragglers int
 }
@@ -54,7 +54,7 @@ func TestADrainThatIsOutOfTimeDoesNotBlameTheStore(t *testing.T) {
 
 // A trailingGateway has 5 stragglers, which follow their bucket after 100 ms.
 type trailingGateway struct {
-	Gateway
+	unaccounted
 	begun time.Time
 }
 

@@ -45,7 +45,7 @@ func play(within time.Duration, total int, bursting func(at time.Duration) bool)
 		pacer = pace.SpreadOver(epoch, within, pace.Work(total, len(loads)))
 	}
 	for at := time.Duration(0); plan.remains(); at += time.Millisecond {
-		if b, rest, _ := choose(epoch.Add(at), plan, pacer, bursting(at)); rest == 0 {
+		if b, rest, _ := choose(epoch.Add(at), plan, pacer, &credit{waived: true}, bursting(at)); rest == 0 {
 			all = append(all, start{at, b})
 		}
 	}
@@ -122,7 +122,7 @@ func TestASlowDrainOfFewConnectionsMovesSomeEarly(t *testing.T) {
 	plan, pacer := newPlan(placement.Spread(loads, targets[:1], grain)), pace.SpreadOver(epoch, within, pace.Work(conns, len(loads)))
 	var all starts
 	for at := time.Duration(0); plan.remains(); at += 10 * time.Millisecond {
-		if b, rest, _ := choose(epoch.Add(at), plan, pacer, false); rest == 0 {
+		if b, rest, _ := choose(epoch.Add(at), plan, pacer, &credit{waived: true}, false); rest == 0 {
 			all = append(all, start{at, b})
 		}
 	}

@@ -45,25 +45,27 @@ func (p *plan) share(target steering.Peer) *share {
 
 // next returns the share with the fewest handoffs under way, and then the most still
 // to come. So a target that is slow or dead holds no more than its part of the window.
-func (p *plan) next() (next *share) {
+func (p *plan) next(mayGo func(*share) bool) (next *share) {
 	for _, s := range p.shares {
 		if len(s.batches) == 0 || s.failures >= maxFailures {
 			continue
 		}
-		if next == nil || cmp.Or(next.running-s.running, len(s.batches)-len(next.batches)) > 0 {
+		if (next == nil || cmp.Or(next.running-s.running, len(s.batches)-len(next.batches)) > 0) && mayGo(s) {
 			next = s
 		}
 	}
 	return next
 }
 
-func (p *plan) remains() bool { return p.next() != nil }
+func (p *plan) remains() bool { return p.next(anyShare) != nil }
 
-// join makes one handoff of about size from the first few of the share's batches.
-func (s *share) join(size int) (joined placement.Batch, pieces int) {
+func anyShare(*share) bool { return true }
+
+// join makes one handoff of about size from the first few of the share's batches. Only a single one can have more than so many connections.
+func (s *share) join(size, conns int) (joined placement.Batch, pieces int) {
 	joined.Target = s.target
 	for _, b := range s.batches {
-		if pieces > 0 && joined.Weight()+b.Weight()/2 > size {
+		if pieces > 0 && (joined.Weight()+b.Weight()/2 > size || joined.Conns+b.Conns > conns) {
 			break
 		}
 		joined.Buckets, joined.Conns, pieces = append(joined.Buckets, b.Buckets...), joined.Conns+b.Conns, pieces+1

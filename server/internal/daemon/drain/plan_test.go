@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -16,8 +17,8 @@ func TestHandoffsGoRoundTheWorkersAndAreFilledUp(t *testing.T) {
 	}
 	var got [][]steering.Bucket
 	for plan := newPlan(placement.Spread(loads, targets[:1], grain)); plan.remains(); {
-		share := plan.next()
-		b, pieces := share.join(2 * grain)
+		share := plan.next(anyShare)
+		b, pieces := share.join(2*grain, math.MaxInt)
 		share.take(pieces)
 		got = append(got, b.Buckets)
 	}
@@ -32,7 +33,7 @@ func TestAFloodMakesHandoffsSmaller(t *testing.T) {
 	for i := range loads {
 		loads[i] = steering.Load{Bucket: steering.Bucket(i), Strays: each}
 	}
-	joined, _ := newPlan(placement.Spread(loads, []placement.Target{{}}, grain)).next().join(pace.Batch)
+	joined, _ := newPlan(placement.Spread(loads, []placement.Target{{}}, grain)).next(anyShare).join(pace.Batch, math.MaxInt)
 	if routes := len(joined.Buckets) * each; routes > 1500 {
 		t.Errorf("one handoff has %d routes to write", routes)
 	}

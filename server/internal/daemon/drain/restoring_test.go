@@ -14,7 +14,7 @@ import (
 
 // A restoringGateway is empty. Its store awaits gw3 for a while, and is whole a second later.
 type restoringGateway struct {
-	Gateway
+	unaccounted
 	from, until time.Time
 }
 
@@ -77,7 +77,7 @@ func TestBucketsThatWaitForARestoringAreNoStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		op := &Operation{gateway: quietGateway{restoringGateway{until: time.Now().Add(2 * stallTimeout)}}}
 		op.logStart(slog.New(slog.DiscardHandler))
-		if err := op.empty(t.Context(), nil); err != nil || !op.logged[waitingForMissing([]string{"gw3"})] {
+		if err := op.empty(t.Context(), flatOut()); err != nil || !op.logged[waitingForMissing([]string{"gw3"})] {
 			t.Errorf("it ended with %v, having waited for %v", err, op.logged)
 		}
 	})

@@ -55,17 +55,19 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 	}
 	done, running := make(chan outcome), 0
 	var gaveWayAt time.Time
-	for {
+	for shut := true; ; {
+		op.updateCredit(pacer, shut)
+		shut = false
 		var again <-chan time.Time
 		var stop <-chan struct{}
 		if more := ctx.Err() == nil && plan.remains() && (op.cutOff == nil || op.isLastChance()); !more && running == 0 {
 			return r
-		} else if more && pacer.HasRoom(time.Now()) && op.trial.allows() {
+		} else if more && pacer.HasRoom(time.Now()) {
 			now := time.Now()
-			b, rest, why := choose(now, plan, pacer, op.bursting.Load() && !op.hurried.Load())
+			b, rest, why := choose(now, plan, pacer, &op.credit, op.bursting.Load() && !op.hurried.Load())
 			if rest == 0 {
 				running, gaveWayAt = running+1, time.Time{}
-				op.trial.begin(b)
+				op.credit.begin(b)
 				op.waitFor()
 				go func() { done <- outcome{b, op.gateway.Handoff(b.Buckets, patience)} }()
 				continue
@@ -73,7 +75,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 			if gaveWayAt = cmp.Or(gaveWayAt, now); why != nil && now.Sub(gaveWayAt) > noticeable {
 				op.waitFor(why...)
 			}
-			again, stop = time.After(rest), ctx.Done()
+			again, stop, shut = time.After(rest), ctx.Done(), len(why) > 0 && why[0].why == awaitingReceipts
 		}
 		select {
 		case <-again:
@@ -81,7 +83,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 		case o := <-done:
 			running--
 			plan.share(o.Batch.Target).running--
-			op.trial.end(o.Batch, o.Decided)
+			op.credit.end(o.Batch, o.Decided)
 			committed := r.add(o.Batch, o.Decided)
 			if addr := o.Batch.Target.Addr; committed && !slices.Contains(op.filled, addr) {
 				op.filled = append(op.filled, addr)
@@ -93,7 +95,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 				plan.report(o.Batch.Target, committed)
 			}
 			pacer.End(time.Now(), o.Batch, o.Decided)
-			op.awaitAnswer(ctx)
+			op.awaitAnswer(ctx, o.Decided)
 			if o.Reason.Code == reason.CutOff {
 				op.askTargets(ctx)
 			}
@@ -105,12 +107,15 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 const lookAgain = 4 * time.Millisecond
 
 // choose takes the next handoff from the plan, or else says how long to rest, and why if it is giving way.
-func choose(now time.Time, plan *plan, pacer *pace.Pace, bursting bool) (b placement.Batch, rest time.Duration, why []obstacle) {
+func choose(now time.Time, plan *plan, pacer *pace.Pace, credit *credit, bursting bool) (b placement.Batch, rest time.Duration, why []obstacle) {
 	if bursting && !pacer.Late(now) {
 		return b, lookAgain, []obstacle{{why: inABurst}}
 	}
-	next := plan.next()
-	b, pieces := next.join(pacer.Size(now, next.batches[0]))
+	next := plan.next(func(s *share) bool { return s.batches[0].Conns == 0 || credit.room(s.target.Addr) > 0 })
+	if next == nil {
+		return b, lookAgain / 2, []obstacle{{why: awaitingReceipts}}
+	}
+	b, pieces := next.join(pacer.Size(now, next.batches[0]), max(credit.room(next.target.Addr), 0))
 	if rest = pacer.Due(b).Sub(now); rest > 0 {
 		return b, rest, nil
 	}

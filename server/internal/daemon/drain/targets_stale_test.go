@@ -14,7 +14,7 @@ import (
 
 // In a relievedFleet gw2 has just lost power, and gw3 is about to be undrained.
 type relievedFleet struct {
-	Gateway
+	unaccounted
 	undrained time.Time
 }
 

@@ -16,7 +16,7 @@ import (
 
 // A busyPeer's workers all answer in time, but never all at once: at each probe, one has just been polled.
 type busyPeer struct {
-	Gateway
+	unaccounted
 	latency time.Duration
 }
 
@@ -39,7 +39,7 @@ func TestATargetWhoseWorkersAreOnlyBusyIsNotPassedOver(t *testing.T) {
 }
 
 // A lonePeer is the only other gateway, and serves all the source's ports but one.
-type lonePeer struct{ Gateway }
+type lonePeer struct{ unaccounted }
 
 func (lonePeer) Known() []fleet.Gateway {
 	return []fleet.Gateway{{Name: "gw2", Peer: steering.Peer{Incarnation: 7}, Mode: fleet.Serving, Life: fleet.Alive}}

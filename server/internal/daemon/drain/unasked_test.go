@@ -19,7 +19,7 @@ var cutter = steering.Peer{Addr: netip.MustParseAddr("10.0.0.2"), Incarnation: 1
 
 // A bereftGateway has just given a bucket to cutter, which ends what arrives until it is mended.
 type bereftGateway struct {
-	Gateway
+	unaccounted
 	mended bool
 	loss   Loss
 }

@@ -56,7 +56,7 @@ func TestAnOwnerThatIsOnlyBusyKeepsItsBucketsForAsLongAsTheDrainCanWait(t *testi
 		synctest.Test(t, func(t *testing.T) {
 			op, begun := &Operation{gateway: g, isDrain: true, record: placement.Record{}}, time.Now()
 			op.logStart(slog.New(slog.DiscardHandler))
-			err := op.empty(t.Context(), nil)
+			err := op.empty(t.Context(), flatOut())
 			if took := time.Since(begun); err != nil || took < want || took > want+2*time.Second {
 				t.Errorf("outright %t, hung %t: it ended after %v, not %v: %v", g.outright, g.hung, took, want, err)
 			}
@@ -74,7 +74,7 @@ func TestAnOwnerThatRefusesStragglersDoesNotUseUpADeadline(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			op := &Operation{gateway: g, isDrain: true, begun: time.Now(), deadline: 5 * time.Second, record: placement.Record{}}
 			op.logStart(slog.New(slog.DiscardHandler))
-			if err := op.empty(t.Context(), nil); err != nil || time.Since(op.begun) > op.deadline/2 {
+			if err := op.empty(t.Context(), flatOut()); err != nil || time.Since(op.begun) > op.deadline/2 {
 				t.Errorf("outright %t, hung %t: it ended after %v: %v", g.outright, g.hung, time.Since(op.begun), err)
 			}
 		})
@@ -116,7 +116,7 @@ func TestALongRoundDoesNotCountAgainstAnOwnerThatRefusesAtItsEnd(t *testing.T) {
 			g := &lateRefusal{refusedGateway: refusedGateway{outright: outright}}
 			op := &Operation{gateway: g, isDrain: true, record: placement.Record{}}
 			op.logStart(slog.New(slog.DiscardHandler))
-			if err := op.empty(t.Context(), nil); err != nil || time.Since(g.since) < want {
+			if err := op.empty(t.Context(), flatOut()); err != nil || time.Since(g.since) < want {
 				t.Errorf("outright %t: its buckets were passed on after %v, not %v: %v", outright, time.Since(g.since), want, err)
 			}
 		})
@@ -140,7 +140,7 @@ func TestNoBucketIsPassedOnIfEveryTargetRejectsTheState(t *testing.T) {
 		g := &rejectedGateway{}
 		op := &Operation{gateway: g, isDrain: true, record: placement.Record{}}
 		op.logStart(slog.New(slog.DiscardHandler))
-		if err := op.empty(t.Context(), nil); err == nil || g.passedOn {
+		if err := op.empty(t.Context(), flatOut()); err == nil || g.passedOn {
 			t.Errorf("the drain returned %v, and passed buckets on: %t", err, g.passedOn)
 		}
 	})

@@ -17,7 +17,7 @@ import (
 
 // A bereavedGateway has one handoff left, whose target is unheard after 3 s. Its stragglers leave a second after that is dead.
 type bereavedGateway struct {
-	Gateway
+	unaccounted
 	struck    time.Time
 	deadAfter time.Duration
 }
@@ -45,7 +45,7 @@ func TestADrainWaitsOutTheGracePeriodOfItsTargetAndNoMore(t *testing.T) {
 			g := bereavedGateway{struck: time.Now(), deadAfter: deadAfter}
 			op := &Operation{gateway: g, isDrain: true}
 			op.logStart(slog.New(slog.DiscardHandler))
-			err := op.empty(t.Context(), nil)
+			err := op.empty(t.Context(), flatOut())
 			if took := time.Since(g.struck); !errors.Is(err, want) || took > 95*time.Second || err != nil && !strings.Contains(err.Error(), "relay dead") {
 				t.Errorf("with a death after %v, it ended after %v: %v", deadAfter, took, err)
 			}
@@ -68,7 +68,7 @@ func stall(t *testing.T, g Gateway) time.Duration {
 	defer cancel()
 	op, begun := &Operation{gateway: g, isDrain: true}, time.Now()
 	op.logStart(slog.New(slog.DiscardHandler))
-	if err := op.empty(ctx, nil); !errors.Is(err, errStalled) {
+	if err := op.empty(ctx, flatOut()); !errors.Is(err, errStalled) {
 		t.Errorf("it ended with %v", err)
 	}
 	return time.Since(begun)
@@ -109,7 +109,7 @@ func TestADrainWaitsForACrashedWorkersClientWhileThatTakesItsBytes(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		op := &Operation{gateway: deliveringGateway{bereavedGateway{struck: time.Now()}, time.Hour}, isDrain: true}
 		op.logStart(slog.New(slog.DiscardHandler))
-		if err := op.empty(t.Context(), nil); err != nil {
+		if err := op.empty(t.Context(), flatOut()); err != nil {
 			t.Error(err)
 		}
 		if took := stall(t, deliveringGateway{bereavedGateway{struck: time.Now()}, time.Minute}); took > time.Minute+stallTimeout+time.Second {
@@ -131,7 +131,7 @@ func TestACrashedWorkersClientHoldsUpADrainForFiveMinutesAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		op, begun := &Operation{gateway: drippingGateway{bereavedGateway{struck: time.Now()}}, isDrain: true}, time.Now()
 		op.logStart(slog.New(slog.DiscardHandler))
-		if err := op.empty(t.Context(), nil); !errors.Is(err, errStalled) || time.Since(begun) > 5*time.Minute {
+		if err := op.empty(t.Context(), flatOut()); !errors.Is(err, errStalled) || time.Since(begun) > 5*time.Minute {
 			t.Errorf("it ended after %v: %v", time.Since(begun), err)
 		}
 	})
@@ -158,7 +158,7 @@ func TestACrashedWorkersClientsCannotTakeTurnsToHoldUpADrain(t *testing.T) {
 		drain := func(servedFor time.Duration) error {
 			op := &Operation{gateway: dwindlingGateway{bereavedGateway{struck: time.Now()}, servedFor}, isDrain: true}
 			op.logStart(slog.New(slog.DiscardHandler))
-			return op.empty(t.Context(), nil)
+			return op.empty(t.Context(), flatOut())
 		}
 		if begun, err := time.Now(), drain(0); err == nil || time.Since(begun) > 5*time.Minute {
 			t.Errorf("it ended after %v: %v", time.Since(begun), err)
@@ -174,7 +174,7 @@ func TestADrainWithADeadlineWaitsWhileSocketsWithNoWorkerKeepEnding(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		op := &Operation{gateway: dwindlingGateway{bereavedGateway: bereavedGateway{struck: time.Now()}}, isDrain: true, within: time.Hour}
 		op.logStart(slog.New(slog.DiscardHandler))
-		if err := op.empty(t.Context(), nil); err != nil {
+		if err := op.empty(t.Context(), flatOut()); err != nil {
 			t.Error(err)
 		}
 	})

@@ -32,14 +32,15 @@ var phases = map[wire.Progress_Phase]Phase{
 
 // Progress is how far a drain or a move has come.
 type Progress struct {
-	Phase      Phase   `json:"phase"`
-	Moved      int     `json:"moved"`      // connections
-	Remaining  int     `json:"remaining"`  // connections
-	Ended      int     `json:"ended"`      // connections that stayed behind, and ended instead of moving
-	Evicted    int     `json:"evicted"`    // connections that could not move, and that the drain ended
-	Handshakes int     `json:"handshakes"` // that a drain gave up; or that a move left unfinished, which follow their buckets if they finish
-	Aborted    int     `json:"aborted"`    // handoffs
-	Seconds    float64 `json:"seconds"`
+	Phase       Phase   `json:"phase"`
+	Moved       int     `json:"moved"`       // connections
+	Remaining   int     `json:"remaining"`   // connections
+	Ended       int     `json:"ended"`       // connections that stayed behind, and ended instead of moving
+	Evicted     int     `json:"evicted"`     // connections that could not move, and that the drain ended
+	Unconfirmed int     `json:"unconfirmed"` // those of Moved that have no receipt
+	Handshakes  int     `json:"handshakes"`  // that a drain gave up; or that a move left unfinished, which follow their buckets if they finish
+	Aborted     int     `json:"aborted"`     // handoffs
+	Seconds     float64 `json:"seconds"`
 
 	// Uncounted says that some gateway has not said how many connections it has, so Remaining leaves those out.
 	Uncounted bool `json:"uncounted,omitempty"`
@@ -52,7 +53,7 @@ type Progress struct {
 func progressOf(p *wire.Progress) Progress {
 	return Progress{
 		Phase: phases[p.Phase], Moved: int(p.Moved), Remaining: int(p.Remaining), Aborted: int(p.Aborted), Seconds: p.Seconds,
-		Ended: int(p.Ended), Handshakes: int(p.Handshakes), Evicted: int(p.Evicted),
+		Ended: int(p.Ended), Handshakes: int(p.Handshakes), Evicted: int(p.Evicted), Unconfirmed: int(p.Unconfirmed),
 		ID: p.Id, WaitingFor: texts(p.WaitingFor), PassedOver: texts(p.PassedOver),
 	}
 }
@@ -61,6 +62,7 @@ func progressOf(p *wire.Progress) Progress {
 func (p Progress) plus(o Progress) Progress {
 	p.Moved, p.Remaining, p.Aborted = p.Moved+o.Moved, p.Remaining+o.Remaining, p.Aborted+o.Aborted
 	p.Ended, p.Evicted, p.Handshakes = p.Ended+o.Ended, p.Evicted+o.Evicted, p.Handshakes+o.Handshakes
+	p.Unconfirmed += o.Unconfirmed
 	p.Uncounted = p.Uncounted || o.Uncounted
 	return p
 }
