@@ -56,3 +56,27 @@ func TestAServerThatBreaksItsOwnLayerAtAMoveStopsTheDrain(t *testing.T) {
 		}
 	}
 }
+
+// Each layer sets a CheckState beneath it, and writes as it closes. Neither is the application's doing.
+func TestClosingALayerAsItArrivesStopsTheDrain(t *testing.T) {
+	for _, p := range []pile{{tls: true}, {ws: true}, {true, true}} {
+		for _, checked := range []bool{false, true} {
+			f := relaytest.New(t)
+			a, b := f.Listen(), f.Listen()
+			_, server := p.connect(t, f, p.over(a))
+			target := p.over(b)
+			if checked {
+				target.CheckState(func([]byte) error { return nil })
+			}
+			var arrived relay.Conn
+			accepted := background(func() (err error) { arrived, err = target.AcceptConn(); return err })
+			go echo(server)
+			f.Move(a, b)
+			check(t, <-accepted)
+			check(t, arrived.Close())
+			if err := f.Ask(b).Abort(); stopsADrain(err) == checked {
+				t.Errorf("%+v, with a CheckState: %v: got %v", p, checked, err)
+			}
+		}
+	}
+}

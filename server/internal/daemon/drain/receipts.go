@@ -134,6 +134,11 @@ func cutOffAt(g fleet.Gateway, why reason.Reason) error {
 
 // awaitReceipts waits for those that are not yet overdue. The last handoffs' may say that connections have ended.
 func (op *Operation) awaitReceipts(ctx context.Context) {
+	if op.limit() > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, op.timeLeft()/4)
+		defer cancel()
+	}
 	for op.readReceipts(); ctx.Err() == nil && op.cutOff == nil && op.credit.awaitsAny(); op.readReceipts() {
 		sleep(ctx, lookAgain)
 	}

@@ -1,6 +1,7 @@
 package drain
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"net/netip"
@@ -138,6 +139,18 @@ func TestADrainPutsItsLimitBeforeItsReceipts(t *testing.T) {
 		g = &receiptedGateway{lag: time.Hour}
 		if took := g.drain(t, &Operation{within: limit}, pace.SpreadOver(time.Now(), limit, receipted)); g.moved != receipted || took >= limit {
 			t.Errorf("spread over %v it moved %d in %v", limit, g.moved, took)
+		}
+	})
+}
+
+func TestTheLastReceiptsDoNotUseUpALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &receiptedGateway{accounts: map[netip.Addr]handoff.Account{{}: {Window: handoff.Window{Awaited: 1}, Unconfirmed: 1}}}
+		op := &Operation{gateway: g, within: time.Second, begun: time.Now()}
+		ctx, cancel := context.WithTimeout(t.Context(), op.within)
+		defer cancel()
+		if op.awaitReceipts(ctx); ctx.Err() != nil || op.unconfirmed.Load() != 1 {
+			t.Errorf("after %v, %d are unconfirmed", time.Since(op.begun), op.unconfirmed.Load())
 		}
 	})
 }
