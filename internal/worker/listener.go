@@ -76,6 +76,7 @@ type Listener struct {
 	retired  bool            // it has sent Retire, or would have
 	receipts receipts
 	former   bool           // see SetFormer
+	reaches  *bool          // see SetReachesBackend
 	cutOffAt time.Time      // when a connection last ended as it arrived
 	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
 }

@@ -97,8 +97,22 @@ func (l *Listener) SetFormer(former bool) {
 	defer l.mu.Unlock()
 	if l.former != former {
 		l.former = former
-		l.sendLocked(&workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{Former: former}}})
+		l.repeatReadyLocked()
 	}
+}
+
+// SetReachesBackend says whether the server reaches any backend for this listener's clients, or with nil that it does not check.
+func (l *Listener) SetReachesBackend(reaches *bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if (l.reaches == nil) != (reaches == nil) || reaches != nil && *l.reaches != *reaches {
+		l.reaches = reaches
+		l.repeatReadyLocked()
+	}
+}
+
+func (l *Listener) repeatReadyLocked() {
+	l.sendLocked(&workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{Former: l.former, ReachesBackend: l.reaches}}})
 }
 
 // ResetOnClose chooses between a reset and a FIN, for Close and for the death of the process. Call it again after a move.

@@ -731,9 +731,12 @@ type Ready struct {
 	CutOffAgo int64 `protobuf:"varint,1,opt,name=cut_off_ago,json=cutOffAgo,proto3" json:"cut_off_ago,omitempty"`
 	// The listener is open only for the connections that it once took, here or elsewhere. So no target need
 	// have its port, and any listener that has a connection's address may take that. Ready is repeated when this changes.
-	Former        bool `protobuf:"varint,2,opt,name=former,proto3" json:"former,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Former bool `protobuf:"varint,2,opt,name=former,proto3" json:"former,omitempty"`
+	// Whether the worker reaches any of the backends that its clients need. It is absent if the worker does not check.
+	// A worker that does must notice a change within 3 s, and repeat Ready.
+	ReachesBackend *bool `protobuf:"varint,3,opt,name=reaches_backend,json=reachesBackend,proto3,oneof" json:"reaches_backend,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ready) Reset() {
@@ -776,6 +779,13 @@ func (x *Ready) GetCutOffAgo() int64 {
 func (x *Ready) GetFormer() bool {
 	if x != nil {
 		return x.Former
+	}
+	return false
+}
+
+func (x *Ready) GetReachesBackend() bool {
+	if x != nil && x.ReachesBackend != nil {
+		return *x.ReachesBackend
 	}
 	return false
 }
@@ -2415,10 +2425,12 @@ const file_worker_proto_rawDesc = "" +
 	"\x0ewants_receipts\x18\x0f \x01(\bR\rwantsReceipts\":\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05dials\x18\x02 \x01(\bR\x05dials\"?\n" +
+	"\x05dials\x18\x02 \x01(\bR\x05dials\"\x81\x01\n" +
 	"\x05Ready\x12\x1e\n" +
 	"\vcut_off_ago\x18\x01 \x01(\x03R\tcutOffAgo\x12\x16\n" +
-	"\x06former\x18\x02 \x01(\bR\x06former\"\"\n" +
+	"\x06former\x18\x02 \x01(\bR\x06former\x12,\n" +
+	"\x0freaches_backend\x18\x03 \x01(\bH\x00R\x0ereachesBackend\x88\x01\x01B\x12\n" +
+	"\x10_reaches_backend\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb4\x01\n" +
 	"\x06Opened\x12\x16\n" +
@@ -2656,6 +2668,7 @@ func file_worker_proto_init() {
 		(*Message_Receipt)(nil),
 		(*Message_Leg)(nil),
 	}
+	file_worker_proto_msgTypes[3].OneofWrappers = []any{}
 	file_worker_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -7,3 +7,5 @@
 **The cause:** `Services` in `server/internal/core/handoff/workers_fitness.go` lists only workers.
 
 **Open.** No fix has been tried. One would list the listeners of open ports too. It has no test yet.
+
+**Since then,** K61 was closed by [the rule that a gateway has buckets only while it can serve every port](../decisions/buckets-only-while-it-can-serve.md), which restates P39.

@@ -31,6 +31,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [B12: a changed `backend-ca` was not read](B12-every-file-is-followed.md)
 - [B13: a leg that was routed by another link could pass the fence](B13-a-leg-by-another-link.md)
 - [B19: `--evict` left a pair whose backend was not reading](B19-evicting-a-stalled-pair.md)
+- [B20: restarting one of two proxies dropped a few publish calls](B20-a-restart-drops-publish-calls.md)
 - [D1: IDs that differed in white space made one message](D1-an-id-is-any-bytes.md)
 - [D2: a router's start shrank the log](D2-a-routers-start-shrank-the-log.md)
 - [D3: a backup was believed after an empty start](D3-a-backup-after-a-loss.md)
@@ -436,8 +437,11 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [The chat's speakers could not move while its log was away](chat-speakers-could-not-move.md)
 - [Chaos: a client that is cut from its front](cut-from-a-front.md)
 - [Two faults that the edge passed on wrongly](edge-a-cut-and-a-bare-fin.md)
+- [A member of the store served corrupt data for ever](etcd-corruption-checks.md)
+- [A stale read emptied the store, and a bumped backup did not](etcd-stale-reads-and-bumped-backups.md)
 - [Tests that failed only sometimes](flaky-tests.md)
 - [Longer batches halved a serial publisher's rate](longer-batches-halved-a-publisher.md)
+- [A parked handler's `Ready` was called without cause during a move](parked-needless-ready.md)
 - [A tuple is reserved for the handshake that is waited for](reserved-tuples.md)
 - [A reset after both FINs, with no move](reset-after-late-data.md)
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)

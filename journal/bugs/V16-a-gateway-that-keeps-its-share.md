@@ -33,3 +33,5 @@ Each figure is one run with two gateways, and gives the buckets that the sick on
 Full workers were not run, since such a gateway has even fewer empty buckets. Nothing was built for a proxy with no backend: it could only report its service as lost, which leads here.
 
 **Test.** `TestAGatewayWhoseWorkersStayHungOrFullGivesUpItsNewClients` is expected to fail.
+
+**Since then,** V16 was closed by [the rule that a gateway has buckets only while it can serve every port](../decisions/buckets-only-while-it-can-serve.md), which restates P39.

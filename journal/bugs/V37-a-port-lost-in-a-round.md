@@ -16,3 +16,5 @@ A host that is going down still takes such a target if it has no better.
 **Left, since no choice is better.** A host that is going down ranks such a target last, so it uses one only if no target that it may use has every service. Its buckets then have two ways to go.
 If it gives them, one service's new clients are refused there. If it keeps them, it loses every connection as well, and the same gateways inherit the buckets a few seconds later.
 `TestAHostThatIsGoingDownGivesNoBucketToATargetThatLacksAService` is expected to fail.
+
+**Since then,** V37 was closed by [the rule that a gateway has buckets only while it can serve every port](../decisions/buckets-only-while-it-can-serve.md), which restates P39.

@@ -39,3 +39,5 @@ So a fix must either let a stranger fail or delay a move, or move a handshake ha
 A move now reports those handshakes: see [cause 9](cause-9-what-a-command-reports.md).
 
 The promise check met it twice more, after a roll's last refill, with clients that were starved for 20 s in their TLS handshakes. It is a known issue again, and no longer an exception among the promises.
+
+**Since then,** W18b was closed by [the rule that a gateway has buckets only while it can serve every port](../decisions/buckets-only-while-it-can-serve.md), which restates P39.

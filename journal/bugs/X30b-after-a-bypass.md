@@ -25,3 +25,5 @@ Since a bypass still has that price, only a drain with a deadline goes round a s
 
 **Cost.** One field in a gateway's record. An older daemon, or a store that loses its contents, drops it, and all the buckets then come back as they used to.
 A bypassed gateway is left with fewer buckets until a rebalance. A drain with no deadline waits its 10 s even for an owner that fell silent long before.
+
+**Since then,** X30b was closed by [the rule that a gateway has buckets only while it can serve every port](../decisions/buckets-only-while-it-can-serve.md), which restates P39.

@@ -16,3 +16,5 @@ The cost is that the port takes no new client until another worker starts.
 **No fix keeps the promises.** Nothing may move without a command (P39), unless its gateway has no worker at all. This one has, so either option breaks that, and so would any other that moves these clients.
 
 **Test.** `TestAPortsLastWorkerCanLeaveBesideAnotherService` is expected to fail. It checks the core's decision, not the edge's reset.
+
+**Since then,** X34 was closed by [the rule that a gateway has buckets only while it can serve every port](../decisions/buckets-only-while-it-can-serve.md), which restates P39.

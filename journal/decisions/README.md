@@ -6,17 +6,20 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 - [A worker that is alive and has no link](absent-workers.md)
 - [The agent's parts, and reasons as values](agent-parts.md)
+- [An answer follows the first head that the log gives after it](an-answers-place-in-the-log.md)
 - [Changing the authority with no restart](authority-rotation.md)
 - [Servers that a drain treated badly](awkward-servers.md)
 - [A cheaper handoff](a-cheaper-handoff.md)
 - [A drain ends no handshake unless it was given a limit](a-drain-ends-no-handshake.md)
 - [A front that is lost with its gateway](a-front-that-is-lost-too.md)
 - [A short way through the gate](a-short-way-through-the-gate.md)
+- [A silent client is left to TCP](a-silent-client-is-left-to-tcp.md)
 - [A slow store gets less work](a-slow-store.md)
 - [A slow worker](a-slow-worker.md)
 - [A smaller gate](a-smaller-gate.md)
 - [Balancing](balancing.md)
 - [The bench's workload](bench-workload.md)
+- [A gateway has buckets only while it can serve every port](buckets-only-while-it-can-serve.md)
 - [Crash points, chaos and planted bugs](chaos.md)
 - [Chaos: a stray reset, narrower excuses, and a missing fence](chaos-excuses.md)
 - [Fewer system calls in a move](cheaper-repair.md)
@@ -73,6 +76,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A proxy that keeps nothing upstream](proxy.md)
 - [The proxy at scale](proxy-at-scale.md)
 - [Raising a fleet's versions](raising-versions.md)
+- [A move earns its speed by receipts](receipts.md)
 - [Dump and restore: what goes where](repair.md)
 - [Repair in the agent, or in the worker](repair-in-worker.md)
 - [Rolling a fleet](roll.md)
@@ -100,5 +104,6 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Versions, and upgrading in place](versions.md)
 - [Wake-ups, and what a burst is](wake-ups.md)
 - [The WAN emulator](wan-emulator.md)
+- [When a link to the log breaks](when-a-link-to-the-log-breaks.md)
 - [Two gaps where the store is missing](without-the-store.md)
 - [How far the agent trusts a worker](worker-trust.md)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -35,7 +34,7 @@ func floodForgets(r *round) {
 			workers = append(workers, p.Pid)
 		}
 	}
-	r.signal(syscall.SIGSTOP, workers)
+	wake := r.hang("gw1", workers)
 	time.Sleep(4 * sec)
 	for range 30 {
 		r.join(10, habit{kind: "queued", port: echoPort, pace: sec, nearby: true, talk: (*client).echo})
@@ -55,7 +54,7 @@ func floodForgets(r *round) {
 		return states["gw1"].Buckets == 0
 	})
 	time.Sleep(2 * sec)
-	r.signal(syscall.SIGCONT, workers)
+	wake()
 	drain.Wait()
 }
 

@@ -69,11 +69,9 @@ func sickTarget(r *round) {
 	})
 	r.signal(syscall.SIGCONT, paused)
 
-	paused = r.workers("gw3")
-	r.signal(syscall.SIGSTOP, paused)
+	defer r.hang("gw3", r.workers("gw3"))()
 	res, o := r.operate("gw3", "move --from gw3 --count 100")
 	r.expect("C6", res.exit == 1 && o.Remaining > 0, "a move from paused workers exited %d, with %+v", res.exit, o)
-	r.signal(syscall.SIGCONT, paused)
 }
 
 func (r *round) workers(gateway string) (pids []int) {

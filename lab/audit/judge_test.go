@@ -99,6 +99,10 @@ func (s *sample) waitInARoll(upset span) {
 	s.echo.got.marks[0].at += 5 * sec
 }
 
+func (s *sample) hang(gateway string, from, to instant) {
+	s.moves, s.unfit = nil, []span{{gateway, from, to}}
+}
+
 func (s *sample) takeBack(absentFrom instant) {
 	s.moves, s.absences = nil, []span{{"gw2", absentFrom, 2 * sec}}
 }
@@ -132,6 +136,13 @@ func TestJudges(t *testing.T) {
 		{"there and back, by two commands", "", (*sample).comeBack},
 		{"the same, by one", "P2", func(s *sample) { s.comeBack(); s.moves = s.moves[:1] }},
 		{"a move that nobody asked for", "P2", func(s *sample) { s.moves = nil }},
+		{"a loan by a gateway whose workers hang", "", func(s *sample) { s.hang("gw1", -9*sec, forever) }},
+		{"the same, too soon", "P2", func(s *sample) { s.hang("gw1", 0, forever) }},
+		{"the same, by another gateway", "P2", func(s *sample) { s.hang("gw3", -9*sec, forever) }},
+		{"the same, to a gateway whose workers hang", "P2", func(s *sample) { s.hang("gw2", -9*sec, forever) }},
+		{"a loan that is taken back", "", func(s *sample) { s.hang("gw2", -9*sec, sec) }},
+		{"the same, much later", "P2", func(s *sample) { s.hang("gw2", -99*sec, -60*sec) }},
+		{"two senders during a loan", "P2", func(s *sample) { s.alternate("gw1", "gw2"); s.hang("gw1", -9*sec, sec) }},
 		{"a drained sender", "D2", func(s *sample) { s.empty[0].from = 0 }},
 		{"a falling timestamp", "P6", func(s *sample) { s.segments[s.echo.local][1].timestamp = 9 }},
 		{"a long stall", "P5", func(s *sample) { s.echo.got.marks[0].at += 2 * sec }},

@@ -65,7 +65,7 @@ func (r *record) lessLosers(c *conn, sent []segment) []segment {
 // move may take a connection again, but only if a new command brought it back.
 func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 	used, broughtBack, unheard := map[span]bool{}, false, slices.Concat(r.absences, r.returns)
-	explained := map[span]func(span) bool{}
+	explained, loans := map[span]func(span) bool{}, map[span]int{}
 	for i := 1; i < len(all); i++ {
 		old, next := all[i-1].last, all[i].first
 		if next.rst {
@@ -89,6 +89,8 @@ func (v *verdict) judgeTurns(r *record, c *conn, all []turn) (changes int) {
 			used[unheard[back]] = true // it was made meanwhile, in a bucket that has been taken back
 		} else if cause >= 0 {
 			used[r.moves[cause]], explained[r.moves[cause]] = true, fits
+		} else if r.lentOrTakenBack(old, next, loans) {
+			broughtBack = true
 		} else if !again {
 			v.expect("P2", r.wentBackAndOn(c, old, next, mayTakeBack, used), "no command explains the last change in%s: %v", describe(all[max(0, i-5):i+1]), story{r, c})
 		}
@@ -117,6 +119,27 @@ func (r *record) freeCommand(fits func(span) bool, used map[span]bool, explained
 		}
 		return other >= 0
 	})
+}
+
+// lentAfter is the least time for which a gateway's workers must hang before it lends its buckets.
+const lentAfter = 8 * sec
+
+// lentOrTakenBack explains a change of sender by a gateway that could not serve a port. Each such time
+// may take a connection away once, and bring it back once. steps says how far each has come for this connection.
+func (r *record) lentOrTakenBack(old, next segment, steps map[span]int) bool {
+	const lent, returned = 1, 2
+	for _, u := range r.unfit {
+		switch {
+		case min(u.to, next.at) < u.from+lentAfter || u.to != forever && old.at > r.takenBackBy(u, old.gateway):
+		case old.gateway == u.gateway && steps[u] < lent:
+			steps[u] = lent
+			return true
+		case next.gateway == u.gateway && steps[u] < returned && next.at >= u.to:
+			steps[u] = returned
+			return true
+		}
+	}
+	return false
 }
 
 // wentBackAndOn explains one change of sender by two moves of its bucket, and uses both up: a gateway that returned took

@@ -92,7 +92,7 @@ func stubborn(r *round) {
 	visitors.Wait()
 }
 
-// rejected drains a server whose state no target can read. Other clients then move on from target to target (X30), so it fails P2.
+// rejected drains a server whose state no target can read. Its buckets then go on from target to target, with other clients, which the judge of P2 does not allow for.
 func rejected(r *round) {
 	everywhere(func(g string) { r.specimen(g, "rejecting") })
 	r.join(200, habit{kind: "rejected", port: guestPort, pace: sec / 2, talk: (*client).echo})

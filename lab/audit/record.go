@@ -38,6 +38,7 @@ type record struct {
 	lent     []loan                       // the buckets that each had as it went
 	impaired []span                       // a node, of any role, has a fault
 	returns  []span                       // a gateway is unheard, though its clients reach it
+	unfit    []span                       // every worker of one of a gateway's ports is paused
 	steady   []span                       // only clients of a gateway that is absent or lost may wait
 	unproven []span                       // a lost gateway might yet return, so its clients get no reset
 	proven   []span                       // by its end, a lost gateway's clients are being reset

@@ -35,6 +35,16 @@ func (r *round) signal(sig syscall.Signal, pids []int) {
 	}
 }
 
+// hang pauses all of a gateway's workers for some port, so that it may lend its buckets.
+func (r *round) hang(gateway string, workers []int) (wake func()) {
+	r.add(&r.record.unfit, span{gateway, now(), forever})
+	r.signal(syscall.SIGSTOP, workers)
+	return func() {
+		r.signal(syscall.SIGCONT, workers)
+		r.end(&r.record.unfit, gateway, now())
+	}
+}
+
 // workerCrashes kills workers at rest, on a target and on a source. The others' connections must live.
 func workerCrashes(r *round) {
 	crash := func(gateway string) {

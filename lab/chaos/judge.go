@@ -60,6 +60,7 @@ func (e evidence) judge() *Report {
 		Options: e.Options, Seconds: e.end.Seconds(), Struck: e.faults, Operations: e.operations, PowerOffs: e.powerOffs,
 		Lost: map[string]int{}, Violations: append(judge.Violations{}, e.violations...),
 	}
+	// No loan is allowed for: a fault leaves a gateway unable to serve a port only once it is empty, or too briefly.
 	expect := capture.Expectations{MaxMoves: e.operations, Left: map[netip.AddrPort]bool{}, Lost: e.lost, Unheard: e.wasUnheard, Passed: e.passedAQueue}
 	for _, visitor := range e.visits {
 		expect.Left[visitor] = true

@@ -4,6 +4,7 @@
 //	edge.go      listeners, reloads and the stop
 //	route.go     one listener's settings
 //	backends.go  the choice of a backend; check.go has the health checks
+//	reach.go     tells the agent whether any backend is reached
 //	connect.go   a pair's dial, PROXY header and TLS to the backend
 //	pair.go      its bytes and half-closes; failure.go has its resets
 //	state.go     what travels with it
@@ -25,6 +26,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/proxy/internal/reach"
 	"github.com/tidewater/relay/relaytls"
 )
 
@@ -50,6 +52,7 @@ type listener struct {
 	edge    *Edge
 	route   atomic.Pointer[route]
 	metrics listenerMetrics
+	reach   reach.Watcher
 }
 
 // New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
@@ -72,7 +75,9 @@ func (e *Edge) Apply(routes []Route) error {
 		serving = append(serving, l)
 		if last := l.route.Swap(e.start(r, l.route.Load())); last != nil {
 			last.stopChecks()
+			l.watchBackends(l.route.Load())
 		} else {
+			l.watchBackends(l.route.Load())
 			go l.serve()
 		}
 		l.setFormer(false)

@@ -22,6 +22,7 @@ type Route struct {
 // A route is a Route in use.
 type route struct {
 	Route
+	checking   context.Context // ends at stopChecks
 	stopChecks func()
 
 	mu         sync.Mutex
@@ -33,7 +34,7 @@ type route struct {
 func (e *Edge) start(settings Route, last *route) *route {
 	r := &route{Route: settings}
 	ctx, cancel := context.WithCancel(context.Background())
-	r.stopChecks = cancel
+	r.checking, r.stopChecks = ctx, cancel
 	for _, address := range r.Backends {
 		c := &candidate{backend: e.backends.named(address)}
 		c.up, c.markDown = context.WithCancel(context.Background())

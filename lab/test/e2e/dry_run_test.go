@@ -91,7 +91,7 @@ func TestADryRunNamesTheConnectionsThatAServerKeeps(t *testing.T) {
 
 func TestConnectionsOnAnOpenPortAreCountedAndNamed(t *testing.T) {
 	f := startOnOne(t, appPort)
-	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	ln := f.listenOnBoth()
 	for family := range 2 {
 		f.dialApp(family, net.Dialer{})
 		f.acceptAs(alice, ln)

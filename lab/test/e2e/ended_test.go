@@ -155,7 +155,7 @@ func TestAConnectionThatWasResetDoesNotTakeItsSuccessorsPackets(t *testing.T) {
 
 func TestADrainWaitsForAClientThatResetInAnAcceptQueue(t *testing.T) {
 	f := startOnOne(t, appPort)
-	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	ln := f.listenOnBoth()
 	sendAndReset(t, f.dialApp(0, net.Dialer{}), []byte("order"), false)
 	f.listenAs(alice, "gw1", ":7151") // the gate lets no client in there, so its queue does not count
 	check(t, f.Enter("gw1", func() error {

@@ -15,7 +15,7 @@ import (
 // halfOpenOnAnOpenPort returns a client that is connected, and that gw1's listener knows nothing of until it speaks.
 func halfOpenOnAnOpenPort(t *testing.T) (fleet, *net.TCPListener, *net.TCPConn) {
 	f := startOnOne(t, appPort)
-	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	ln := f.listenOnBoth()
 	check(t, unix.SetsockoptInt(descriptor(ln), unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 240))
 	return f, ln, f.dialApp(0, net.Dialer{KeepAlive: -1})
 }

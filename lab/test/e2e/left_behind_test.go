@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/lab/test/crowd"
@@ -45,7 +44,6 @@ func TestAMoveWaitsForItsConnectionsButNotForHandshakes(t *testing.T) {
 }
 
 func TestAMoveReportsTheHandshakesThatMayFollowIt(t *testing.T) {
-	bug := testkit.KnownBug(t, "W18b")
 	f := startOnOne(t)
 	_, secure := f.vips(7002)
 	slow := tls.Client(crowd.Dial(t, f.Fleet, secure), &tls.Config{InsecureSkipVerify: true})
@@ -57,8 +55,6 @@ func TestAMoveReportsTheHandshakesThatMayFollowIt(t *testing.T) {
 	eventually(t, "it followed its bucket", func() bool { return f.gateway("gw2").Connections == 21 })
 	if move.Moved != 20 || move.Remaining != 0 || move.Handshakes != 1 {
 		t.Errorf("a connection moved after %+v", move)
-	} else {
-		bug.Errorf("a connection moved after the command had exited 0")
 	}
 }
 

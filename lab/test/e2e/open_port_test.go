@@ -11,6 +11,12 @@ import (
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
+// listenOnBoth returns gw1's listener on the open port. A drain needs one on its target too.
+func (f fleet) listenOnBoth() *net.TCPListener {
+	f.listenAs(alice, "gw2", fmt.Sprint(":", appPort))
+	return f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+}
+
 // withUnreadInput returns both ends of a connection whose server has acknowledged a byte, and has not read it.
 func (f fleet) withUnreadInput(ln *net.TCPListener, family int) (client, server *net.TCPConn) {
 	client = f.dialApp(family, net.Dialer{})
@@ -24,7 +30,7 @@ func (f fleet) withUnreadInput(ln *net.TCPListener, family int) (client, server 
 
 func TestADrainWaitsForInputThatAServerOnAnOpenPortHasYetToRead(t *testing.T) {
 	f := startOnOne(t, appPort)
-	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	ln := f.listenOnBoth()
 	var servers []net.Conn
 	for family := range 2 {
 		client, server := f.withUnreadInput(ln, family)
@@ -53,7 +59,7 @@ func TestADrainWaitsForInputThatAServerOnAnOpenPortHasYetToRead(t *testing.T) {
 
 func TestAnOpenPortsSocketsAreFollowedWhileNoAgentRuns(t *testing.T) {
 	f := startOnOne(t, appPort)
-	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	ln := f.listenOnBoth()
 	f.MustRelay("lab", "fault", "kill-agent", "gw1")
 	client, closed := f.withUnreadInput(ln, 0)
 	check(t, errors.Join(crowd.Reset(client), closed.Close()))
@@ -67,4 +73,14 @@ func TestAnOpenPortsSocketsAreFollowedWhileNoAgentRuns(t *testing.T) {
 	f.MustRelay("drain", "gw1", "--detach")
 	eventually(t, want, func() bool { return strings.Contains(f.gateway("gw1").Trouble, want) })
 	f.MustRelay("drain", "gw1", "--evict", "100")
+}
+
+func TestADrainNeedsATargetThatServesItsOpenPort(t *testing.T) {
+	f := startOnOne(t, appPort)
+	f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	f.listenAs(alice, "gw2", fmt.Sprint("127.0.0.1:", appPort)) // which no client reaches
+	had, want := f.gateway("gw1").Buckets, fmt.Sprint("gw2: it has no server on the open port ", appPort)
+	if drain := f.Relay("drain", "gw1", "--within", "2s"); drain.Code != 1 || !strings.Contains(drain.Stderr, want) || f.gateway("gw1").Buckets != had {
+		t.Errorf("the drain: %+v", drain)
+	}
 }

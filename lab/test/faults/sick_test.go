@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -82,6 +83,31 @@ func TestNewClientsAvoidAGatewayWithNoWorker(t *testing.T) {
 		t.Errorf("%d of 100 new clients were not served", n)
 	}
 
+	conns := r.Connect(100)
+	r.Do("restart-workers", "gw1")
+	r.Eventually("gw1 had its buckets back", func() bool { return r.Gateway("gw1").Buckets == had })
+	r.ExpectEchoes(conns)
+}
+
+func TestNewClientsAvoidAGatewayWhoseWorkersHang(t *testing.T) {
+	r := rig.Start(t, echoFleet(3))
+	its, others := r.Split(100, "gw1")
+	had := r.Gateway("gw1").Buckets
+	r.Signal("gw1", "echo", syscall.SIGSTOP)
+	r.Eventually("gw1 had lent its buckets", func() bool { return r.Gateway("gw1").Buckets == 0 })
+	newcomers := r.Connect(100)
+	r.Signal("gw1", "echo", syscall.SIGCONT)
+	r.ExpectEchoes(its)
+	r.Eventually("gw1 had its buckets back", func() bool { return r.Gateway("gw1").Buckets == had })
+	r.ExpectEchoes(slices.Concat(its, others, newcomers))
+}
+
+func TestNewClientsAvoidAGatewayThatHasLostOneServiceOfSeveral(t *testing.T) {
+	r := rig.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1})
+	r.AwaitService()
+	had := r.Gateway("gw1").Buckets
+	r.Signal("gw1", "echo", syscall.SIGKILL)
+	r.Eventually("gw1 had lent its buckets", func() bool { return r.Gateway("gw1").Buckets == 0 })
 	conns := r.Connect(100)
 	r.Do("restart-workers", "gw1")
 	r.Eventually("gw1 had its buckets back", func() bool { return r.Gateway("gw1").Buckets == had })

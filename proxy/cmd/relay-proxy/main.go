@@ -3,10 +3,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -20,6 +22,7 @@ import (
 	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/hold"
+	"github.com/tidewater/relay/proxy/internal/reach"
 )
 
 const (
@@ -94,6 +97,10 @@ func run(o options) error {
 	listeners, err := listen(o)
 	if err != nil {
 		return err
+	}
+	backend := net.JoinHostPort(o.Backend.Hostname(), cmp.Or(o.Backend.Port(), o.Backend.Scheme))
+	for _, ln := range listeners {
+		new(reach.Watcher).Watch(context.Background(), ln, reach.Knock(backend))
 	}
 	slog.Info("serving", "listen", o.listen, "tls", o.listenTLS, "publish", o.publish, "backend", o.Backend.Redacted())
 	return serve(stopped, proxy, listeners)

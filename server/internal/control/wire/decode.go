@@ -41,7 +41,7 @@ func DecodeMessage(env *Envelope, buckets uint32) (handoff.Message, error) {
 	case *Envelope_Offer:
 		m.Body = handoff.Offer{
 			Claims: d.claims(b.Offer.GetClaims()), FollowUp: b.Offer.GetFollowUp(), Patient: b.Offer.GetPatient(), AllServices: b.Offer.GetAllServices(),
-			Demand: each(b.Offer.GetDemand(), d.demand), Services: each(b.Offer.GetServices(), d.demand), NoReceipt: !env.GetReceipts(),
+			Demand: each(b.Offer.GetDemand(), d.demand), Services: d.services(b.Offer.GetServices(), b.Offer.GetOpenPorts()), NoReceipt: !env.GetReceipts(),
 		}
 	case *Envelope_Admit:
 		m.Body = handoff.Admit{

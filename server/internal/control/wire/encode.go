@@ -14,9 +14,10 @@ func EncodeMessage(m handoff.Message) *Envelope {
 	switch b := m.Body.(type) {
 	case handoff.Offer:
 		env.Receipts = !b.NoReceipt
+		services, openPorts := encodeServices(b.Services)
 		env.Body = &Envelope_Offer{&Offer{
 			Claims: encodeClaims(b.Claims), FollowUp: b.FollowUp, Patient: b.Patient, AllServices: b.AllServices,
-			Demand: each(b.Demand, encodeDemand), Services: each(b.Services, encodeDemand),
+			Demand: each(b.Demand, encodeDemand), Services: services, OpenPorts: openPorts,
 		}}
 	case handoff.Admit:
 		env.Body, env.Floor, env.ExtraNs = &Envelope_Admit{uint64(b.Handoff)}, uint32(b.Floor), int64(b.Extra)

@@ -624,7 +624,8 @@ func (x *LeaveRequest) GetRevision() int64 {
 
 type ProbeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Services      []*Demand              `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"` // the source's
+	Services      []*Demand              `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`                            // the source's
+	OpenPorts     []uint32               `protobuf:"varint,2,rep,packed,name=open_ports,json=openPorts,proto3" json:"open_ports,omitempty"` // likewise. They are apart because an agent that knows of none must not look for workers there
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +667,13 @@ func (x *ProbeRequest) GetServices() []*Demand {
 	return nil
 }
 
+func (x *ProbeRequest) GetOpenPorts() []uint32 {
+	if x != nil {
+		return x.OpenPorts
+	}
+	return nil
+}
+
 // A Fitness mirrors the type in package handoff.
 type Fitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -674,6 +682,7 @@ type Fitness struct {
 	Room          uint32                 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
 	Checking      bool                   `protobuf:"varint,4,opt,name=checking,proto3" json:"checking,omitempty"`
 	Unserved      uint32                 `protobuf:"varint,5,opt,name=unserved,proto3" json:"unserved,omitempty"`
+	NoBackend     bool                   `protobuf:"varint,6,opt,name=no_backend,json=noBackend,proto3" json:"no_backend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +750,13 @@ func (x *Fitness) GetUnserved() uint32 {
 		return x.Unserved
 	}
 	return 0
+}
+
+func (x *Fitness) GetNoBackend() bool {
+	if x != nil {
+		return x.NoBackend
+	}
+	return false
 }
 
 type ArrivalsReport struct {
@@ -831,14 +847,16 @@ type GatewayStatus struct {
 	Closed               *Reason                `protobuf:"bytes,8,opt,name=closed,proto3" json:"closed,omitempty"` // why it refuses buckets, if it does
 	Counters             map[string]uint64      `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Leased               bool                   `protobuf:"varint,10,opt,name=leased,proto3" json:"leased,omitempty"`
-	Room                 map[uint32]uint32      `protobuf:"bytes,11,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many more connections its workers can take, for each port that they serve
-	FormerPorts          []uint32               `protobuf:"varint,43,rep,packed,name=former_ports,json=formerPorts,proto3" json:"former_ports,omitempty"`                                    // those of room whose listeners want no new clients
-	Fitness              *Fitness               `protobuf:"bytes,25,opt,name=fitness,proto3" json:"fitness,omitempty"`                                                                       // only in answer to a Probe
-	ClockNs              int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                                                       // since 1970
-	Boot                 string                 `protobuf:"bytes,16,opt,name=boot,proto3" json:"boot,omitempty"`                                                                             // changes only when the host boots, unlike the incarnation
-	UnreachableNeighbour string                 `protobuf:"bytes,20,opt,name=unreachable_neighbour,json=unreachableNeighbour,proto3" json:"unreachable_neighbour,omitempty"`                 // the gateway whose agent it calls now and then, if that did not answer
-	Unattended           uint32                 `protobuf:"varint,21,opt,name=unattended,proto3" json:"unattended,omitempty"`                                                                // sockets that no worker answers for, which are not among the connections
-	DrainTrouble         string                 `protobuf:"bytes,22,opt,name=drain_trouble,json=drainTrouble,proto3" json:"drain_trouble,omitempty"`                                         // why it is still draining
+	Room                 map[uint32]uint32      `protobuf:"bytes,11,rep,name=room,proto3" json:"room,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`  // how many more connections its workers can take, for each port that they serve
+	FormerPorts          []uint32               `protobuf:"varint,43,rep,packed,name=former_ports,json=formerPorts,proto3" json:"former_ports,omitempty"`                                     // those of room whose listeners want no new clients
+	Ports                map[uint32]string      `protobuf:"bytes,50,rep,name=ports,proto3" json:"ports,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each at which a server listens for new clients, why it could not serve them; empty if it could
+	ChecksBackends       bool                   `protobuf:"varint,51,opt,name=checks_backends,json=checksBackends,proto3" json:"checks_backends,omitempty"`                                   // some worker does, so ports may be a few seconds behind
+	Fitness              *Fitness               `protobuf:"bytes,25,opt,name=fitness,proto3" json:"fitness,omitempty"`                                                                        // only in answer to a Probe
+	ClockNs              int64                  `protobuf:"varint,15,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`                                                        // since 1970
+	Boot                 string                 `protobuf:"bytes,16,opt,name=boot,proto3" json:"boot,omitempty"`                                                                              // changes only when the host boots, unlike the incarnation
+	UnreachableNeighbour string                 `protobuf:"bytes,20,opt,name=unreachable_neighbour,json=unreachableNeighbour,proto3" json:"unreachable_neighbour,omitempty"`                  // the gateway whose agent it calls now and then, if that did not answer
+	Unattended           uint32                 `protobuf:"varint,21,opt,name=unattended,proto3" json:"unattended,omitempty"`                                                                 // sockets that no worker answers for, which are not among the connections
+	DrainTrouble         string                 `protobuf:"bytes,22,opt,name=drain_trouble,json=drainTrouble,proto3" json:"drain_trouble,omitempty"`                                          // why it is still draining
 	Build                *Build                 `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	KeptOut              string                 `protobuf:"bytes,44,opt,name=kept_out,json=keptOut,proto3" json:"kept_out,omitempty"` // why a worker is being refused a port that is kept for another user, if one is
 	unknownFields        protoimpl.UnknownFields
@@ -957,6 +975,20 @@ func (x *GatewayStatus) GetFormerPorts() []uint32 {
 		return x.FormerPorts
 	}
 	return nil
+}
+
+func (x *GatewayStatus) GetPorts() map[uint32]string {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+func (x *GatewayStatus) GetChecksBackends() bool {
+	if x != nil {
+		return x.ChecksBackends
+	}
+	return false
 }
 
 func (x *GatewayStatus) GetFitness() *Fitness {
@@ -2094,6 +2126,7 @@ type Offer struct {
 	Patient       bool                   `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
 	Services      []*Demand              `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
 	AllServices   bool                   `protobuf:"varint,6,opt,name=all_services,json=allServices,proto3" json:"all_services,omitempty"`
+	OpenPorts     []uint32               `protobuf:"varint,15,rep,packed,name=open_ports,json=openPorts,proto3" json:"open_ports,omitempty"` // as in a ProbeRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2168,6 +2201,13 @@ func (x *Offer) GetAllServices() bool {
 		return x.AllServices
 	}
 	return false
+}
+
+func (x *Offer) GetOpenPorts() []uint32 {
+	if x != nil {
+		return x.OpenPorts
+	}
+	return nil
 }
 
 type Demand struct {
@@ -3497,22 +3537,26 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"?\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"^\n" +
 	"\fProbeRequest\x12/\n" +
-	"\bservices\x18\x01 \x03(\v2\x13.relay.fleet.DemandR\bservices\"\x9a\x01\n" +
+	"\bservices\x18\x01 \x03(\v2\x13.relay.fleet.DemandR\bservices\x12\x1d\n" +
+	"\n" +
+	"open_ports\x18\x02 \x03(\rR\topenPorts\"\xb9\x01\n" +
 	"\aFitness\x12-\n" +
 	"\atrouble\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\atrouble\x12\x14\n" +
 	"\x05unfit\x18\x02 \x01(\bR\x05unfit\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x1a\n" +
 	"\bchecking\x18\x04 \x01(\bR\bchecking\x12\x1a\n" +
-	"\bunserved\x18\x05 \x01(\rR\bunserved\"\xbe\x01\n" +
+	"\bunserved\x18\x05 \x01(\rR\bunserved\x12\x1d\n" +
+	"\n" +
+	"no_backend\x18\x06 \x01(\bR\tnoBackend\"\xbe\x01\n" +
 	"\x0eArrivalsReport\x12\x1a\n" +
 	"\bresuming\x18\x01 \x01(\rR\bresuming\x12,\n" +
 	"\acut_off\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06cutOff\x12\x15\n" +
 	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12)\n" +
 	"\x05doubt\x18\x04 \x01(\v2\x13.relay.fleet.ReasonR\x05doubt\x12 \n" +
 	"\fdoubt_age_ns\x18\x05 \x01(\x03R\n" +
-	"doubtAgeNs\"\xdc\x06\n" +
+	"doubtAgeNs\"\xfc\a\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -3528,7 +3572,9 @@ const file_relay_proto_rawDesc = "" +
 	"\x06leased\x18\n" +
 	" \x01(\bR\x06leased\x128\n" +
 	"\x04room\x18\v \x03(\v2$.relay.fleet.GatewayStatus.RoomEntryR\x04room\x12!\n" +
-	"\fformer_ports\x18+ \x03(\rR\vformerPorts\x12.\n" +
+	"\fformer_ports\x18+ \x03(\rR\vformerPorts\x12;\n" +
+	"\x05ports\x182 \x03(\v2%.relay.fleet.GatewayStatus.PortsEntryR\x05ports\x12'\n" +
+	"\x0fchecks_backends\x183 \x01(\bR\x0echecksBackends\x12.\n" +
 	"\afitness\x18\x19 \x01(\v2\x14.relay.fleet.FitnessR\afitness\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12\x12\n" +
 	"\x04boot\x18\x10 \x01(\tR\x04boot\x123\n" +
@@ -3544,7 +3590,11 @@ const file_relay_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a7\n" +
 	"\tRoomEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x86\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"PortsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x02\n" +
 	"\fDrainRequest\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x0e\n" +
 	"\x02to\x18\x02 \x03(\tR\x02to\x12\x1d\n" +
@@ -3642,14 +3692,16 @@ const file_relay_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\":\n" +
 	"\x06Claims\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xec\x01\n" +
+	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\x8b\x02\n" +
 	"\x05Offer\x12+\n" +
 	"\x06claims\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1b\n" +
 	"\tfollow_up\x18\x02 \x01(\bR\bfollowUp\x12+\n" +
 	"\x06demand\x18\x03 \x03(\v2\x13.relay.fleet.DemandR\x06demand\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12/\n" +
 	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\x12!\n" +
-	"\fall_services\x18\x06 \x01(\bR\vallServices\"\x8a\x01\n" +
+	"\fall_services\x18\x06 \x01(\bR\vallServices\x12\x1d\n" +
+	"\n" +
+	"open_ports\x18\x0f \x03(\rR\topenPorts\"\x8a\x01\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
 	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +
@@ -3773,7 +3825,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_relay_proto_goTypes = []any{
 	(Reason_Code)(0),         // 0: relay.fleet.Reason.Code
 	(Progress_Phase)(0),      // 1: relay.fleet.Progress.Phase
@@ -3821,7 +3873,8 @@ var file_relay_proto_goTypes = []any{
 	(*Intents)(nil),          // 43: relay.fleet.Intents
 	nil,                      // 44: relay.fleet.GatewayStatus.CountersEntry
 	nil,                      // 45: relay.fleet.GatewayStatus.RoomEntry
-	(*workerlink.Cargo)(nil), // 46: relay.worker.Cargo
+	nil,                      // 46: relay.fleet.GatewayStatus.PortsEntry
+	(*workerlink.Cargo)(nil), // 47: relay.worker.Cargo
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
@@ -3836,88 +3889,89 @@ var file_relay_proto_depIdxs = []int32{
 	3,  // 9: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
 	44, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
 	45, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
-	9,  // 12: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
-	5,  // 13: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
-	14, // 14: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
-	15, // 15: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
-	3,  // 16: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
-	1,  // 17: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
-	3,  // 18: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
-	3,  // 19: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	22, // 20: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	22, // 21: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	24, // 22: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	26, // 23: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	27, // 24: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	36, // 25: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	2,  // 26: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	2,  // 27: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	23, // 28: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	32, // 29: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	33, // 30: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	21, // 31: relay.fleet.Envelope.receipt:type_name -> relay.fleet.Receipt
-	3,  // 32: relay.fleet.Receipt.why:type_name -> relay.fleet.Reason
-	23, // 33: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	25, // 34: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	25, // 35: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
-	3,  // 36: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	29, // 37: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	30, // 38: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	35, // 39: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	31, // 40: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	35, // 41: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
-	28, // 42: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
-	22, // 43: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	23, // 44: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	23, // 45: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	34, // 46: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	35, // 47: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
-	37, // 48: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 49: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	46, // 50: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
-	38, // 51: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
-	22, // 52: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	23, // 53: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	43, // 54: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	23, // 55: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	23, // 56: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	41, // 57: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	22, // 58: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	40, // 59: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	40, // 60: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	22, // 61: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	23, // 62: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	20, // 63: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 64: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 65: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	22, // 66: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
-	12, // 67: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	18, // 68: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 69: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 70: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	12, // 71: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	15, // 72: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	15, // 73: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
-	2,  // 74: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 75: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 76: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	11, // 77: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	11, // 78: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	10, // 79: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
-	19, // 80: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	19, // 81: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 82: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	19, // 83: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	13, // 84: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	17, // 85: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	16, // 86: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
-	4,  // 87: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 88: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	76, // [76:89] is the sub-list for method output_type
-	63, // [63:76] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	46, // 12: relay.fleet.GatewayStatus.ports:type_name -> relay.fleet.GatewayStatus.PortsEntry
+	9,  // 13: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
+	5,  // 14: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
+	14, // 15: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
+	15, // 16: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
+	3,  // 17: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
+	1,  // 18: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
+	3,  // 19: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
+	3,  // 20: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
+	22, // 21: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	22, // 22: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	24, // 23: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	26, // 24: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	27, // 25: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	36, // 26: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	2,  // 27: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
+	2,  // 28: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
+	23, // 29: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	32, // 30: relay.fleet.Envelope.list:type_name -> relay.fleet.List
+	33, // 31: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
+	21, // 32: relay.fleet.Envelope.receipt:type_name -> relay.fleet.Receipt
+	3,  // 33: relay.fleet.Receipt.why:type_name -> relay.fleet.Reason
+	23, // 34: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	25, // 35: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	25, // 36: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
+	3,  // 37: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
+	29, // 38: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	30, // 39: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	35, // 40: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	31, // 41: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
+	35, // 42: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
+	28, // 43: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
+	22, // 44: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
+	23, // 45: relay.fleet.List.claim:type_name -> relay.fleet.Claims
+	23, // 46: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
+	34, // 47: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
+	35, // 48: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
+	37, // 49: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	3,  // 50: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
+	47, // 51: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
+	38, // 52: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
+	22, // 53: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	23, // 54: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	43, // 55: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	23, // 56: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	23, // 57: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	41, // 58: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	22, // 59: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	40, // 60: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	40, // 61: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	22, // 62: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	23, // 63: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	20, // 64: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 65: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 66: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	22, // 67: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
+	12, // 68: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	18, // 69: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 70: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 71: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	12, // 72: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	15, // 73: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	15, // 74: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 75: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 76: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 77: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	11, // 78: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	11, // 79: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	10, // 80: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
+	19, // 81: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	19, // 82: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 83: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	19, // 84: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	13, // 85: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	17, // 86: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	16, // 87: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	4,  // 88: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 89: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	77, // [77:90] is the sub-list for method output_type
+	64, // [64:77] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -3945,7 +3999,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,16 +1,26 @@
 package balance
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
+)
 
 const (
 	// lendAfter is how long a gateway waits for its first worker, which may start later than its agent.
+	// It bears as long with servers that fail: their clients will move twice if they recover.
 	lendAfter = 8 * time.Second
-	// lendAfterLoss is how long it waits once it has lost its last. A client repeats its SYN after as long, so a quicker restart moves nothing.
+	// lendAfterLoss is how long it waits once a port has lost its last worker. A client repeats its SYN after as long, so a quicker restart moves nothing.
 	lendAfterLoss = time.Second
 	// LentWithin is by when its buckets have gone, if anybody can take them.
 	LentWithin = lendAfter + 3*time.Second
-	// reclaimAfter is how long its workers must then have been well, so that one which crashes at once moves nothing.
+	// confirmAfter is how long others must be seen to serve what it cannot. A fault that all share,
+	// such as a backend's, begins and ends on each gateway at a slightly different time.
+	confirmAfter = 4 * time.Second
+	// reclaimAfter is how long its servers must then have been well, so that one which crashes at once moves nothing.
 	reclaimAfter = 3 * time.Second
+	// Each loan within relapseWithin of its last reclaim makes that relapseFactor times as long, up to longestProbation.
+	relapseWithin, relapseFactor, longestProbation = 10 * time.Minute, 4, 5 * time.Minute
 	// reclaimFor is how long it goes on asking. What it lacks after that has moved on, or is not to be had.
 	reclaimFor = time.Minute
 	// longestPause bounds the pause between tries, which grows because the whole fleet may have no worker.
@@ -19,23 +29,11 @@ const (
 	pausePerGateway = 50 * time.Millisecond
 )
 
-// Health is the state of a gateway's workers.
-type Health uint8
-
-// The states.
-const (
-	Ailing   Health = iota // it has some, which are hung, full, unlinked or unchecked
-	NoWorker               // none has started
-	Lost                   // the last has ended
-	Leaving                // none listens, and the last are waiting to pass their connections on
-	Well
-)
-
-// graces are how long each may last. Whoever restarts a worker that is leaving may be waiting for its exit.
-var graces = map[Health]time.Duration{NoWorker: lendAfter, Lost: lendAfterLoss, Leaving: 0}
-
-// Deserted reports whether nobody listens for new clients.
-func (h Health) Deserted() bool { return h == NoWorker || h == Lost || h == Leaving }
+// graces are how long each state may last before the gateway looks for borrowers. Whoever restarts a worker that is leaving may be waiting for its exit.
+var graces = map[handoff.Health]time.Duration{
+	handoff.Lacking: lendAfter - confirmAfter, handoff.Full: lendAfter - confirmAfter, handoff.Failing: lendAfter - confirmAfter,
+	handoff.NoWorker: lendAfter, handoff.Lost: lendAfterLoss, handoff.Leaving: 0,
+}
 
 // A Step is what a [Lender] says to do.
 type Step uint8
@@ -43,38 +41,73 @@ type Step uint8
 // The steps.
 const (
 	Wait    Step = iota
-	Lend         // give every bucket to gateways that are well, if there are any
-	Reclaim      // ask for those buckets back
+	Lend         // look for gateways that can serve what this one cannot, and call Found or FoundNone
+	Reclaim      // ask for the buckets back
 	Forget       // stop asking
 )
 
-// A Lender decides when a gateway with no worker gives its buckets away, and when it takes them back.
+// A Lender decides when a gateway that cannot serve a port gives its buckets away, and when it takes them back.
 type Lender struct {
-	health      Health
+	spell
+
+	probation   time.Duration // in place of reclaimAfter, if it is longer
+	reclaimedAt time.Duration // zero once it has lent again
+}
+
+// A spell is a time in which the gateway's health has not changed.
+type spell struct {
+	health      handoff.Health
 	since, next time.Duration
+	doubted     bool          // the others may share its fault
+	confirmedAt time.Duration // when they are taken not to, if each look till then finds borrowers
+	refusedAt   time.Duration
 }
 
 // Step takes the gateway's health at time now, and whether it has buckets and has lent any.
-func (l *Lender) Step(now time.Duration, health Health, has, lent bool) Step {
+func (l *Lender) Step(now time.Duration, health handoff.Health, has, lent bool) Step {
 	if health != l.health {
-		*l = Lender{health: health, since: now}
+		l.spell = spell{health: health, since: now, doubted: !health.Deserted()}
 	}
-	grace := graces[health]
+	grace, lends := graces[health]
+	probation := max(reclaimAfter, l.probation)
 	switch lasted := now - l.since; {
 	case now < l.next:
-	case health.Deserted() && has && lasted >= grace:
+	case lends && has && lasted >= grace:
 		l.next = now + min((lasted-grace)/4, longestPause)
 		return Lend
-	case health == Well && lent && lasted > reclaimAfter+reclaimFor:
+	case health == handoff.Well && lent && now > max(l.since+probation, l.refusedAt)+reclaimFor:
 		return Forget
-	case health == Well && lent && lasted >= reclaimAfter:
-		l.next = now + Interval
+	case health == handoff.Well && lent && lasted >= probation:
+		l.next, l.reclaimedAt = now+Interval, now
 		return Reclaim
 	}
 	return Wait
 }
 
+// Found notes that other gateways could borrow, and reports whether to lend to them now.
+func (l *Lender) Found(now time.Duration) bool {
+	if l.doubted {
+		l.doubted, l.confirmedAt = false, now+confirmAfter
+	}
+	if now < l.confirmedAt {
+		l.next = now + Interval
+		return false
+	}
+	if l.reclaimedAt > 0 && now-l.reclaimedAt < relapseWithin && l.health != handoff.Leaving { // a stop is somebody's wish
+		l.probation = min(max(reclaimAfter, l.probation)*relapseFactor, longestProbation)
+	} else if l.reclaimedAt > 0 {
+		l.probation = 0
+	}
+	l.reclaimedAt = 0
+	return true
+}
+
 // FoundNone notes that none of so many other gateways could borrow.
 func (l *Lender) FoundNone(now time.Duration, others int) {
-	l.next = max(l.next, now+time.Duration(others)*pausePerGateway)
+	l.next, l.doubted = max(l.next, now+time.Duration(others)*pausePerGateway), l.health != handoff.Leaving
+}
+
+// Refused notes that a borrower keeps the buckets because it serves a port that this gateway does not. That may last, and then end.
+func (l *Lender) Refused(now time.Duration) {
+	l.next, l.refusedAt = max(l.next, now+min((now-l.since)/4, longestPause)), now
 }

@@ -66,6 +66,15 @@ type (
 	// CheckWorkers polls the workers that have not answered lately, for [Node.Fitness].
 	CheckWorkers struct{}
 
+	// WatchWorkers comes about twice a second, and keeps [Node.Condition] up to date.
+	WatchWorkers struct{}
+
+	// ServedBefore names the ports that had workers under the last agent.
+	ServedBefore struct{ Ports []uint16 }
+
+	// OpenListeners names all the open ports at which a server listens that is no worker.
+	OpenListeners struct{ Ports []uint16 }
+
 	// OpenAccounts begins a drain or a move. Its targets may run other releases than they did, so they earn its trust afresh.
 	OpenAccounts struct{}
 
@@ -183,6 +192,12 @@ type (
 	Former struct {
 		Worker WorkerID
 		Is     bool
+	}
+
+	// Backends says whether the worker checks the backends that its clients need, and whether it reaches any.
+	Backends struct {
+		Worker           WorkerID
+		Checked, Reached bool
 	}
 
 	// AbandonedEarlier says when, before this link, the worker last ended a connection that had just arrived.

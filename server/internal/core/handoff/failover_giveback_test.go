@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -169,9 +168,8 @@ func TestABypassedGatewayKeepsItsOwnClients(t *testing.T) {
 	}
 }
 
-func TestABypassedGatewayTakesNoClientsFromItsBucketsNewOwner(t *testing.T) {
-	bug := testkit.KnownBug(t, "X30b")
-	if asksBack, _ := afterABypass(); asksBack {
-		bug.Errorf("it asks for the bucket, and the owner's clients come with that")
+func TestABypassedGatewayTakesBackABucketInWhichItHasClients(t *testing.T) {
+	if asksBack, _ := afterABypass(); !asksBack {
+		t.Error("the bucket stays split")
 	}
 }

@@ -42,6 +42,7 @@ type Demand struct {
 	User  string     // as in their worker's Joined
 
 	Bound, Wildcard bool // likewise
+	Open            bool // it is an open port, which any listener serves
 }
 
 // Admit accepts an Offer, and names the handoff.

@@ -48,6 +48,8 @@ type Node struct {
 
 	ledger
 	workers       []*worker
+	openListeners []uint16 // see [OpenListeners]
+	pastServices  []pastService
 	suspended     []Suspended
 	unplaced      []*unplacedReport
 	relinkBy      time.Duration // by when the workers that lost their links should be back

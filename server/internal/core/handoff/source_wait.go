@@ -78,10 +78,10 @@ func (n *Node) seemsStopped(w *worker) bool {
 
 // owesFor is the age of the oldest poll that w has not answered.
 func (w *worker) owesFor(now time.Duration) time.Duration {
-	if len(w.barriers) == 0 {
-		return 0
+	if b := find(w.barriers, func(b *barrier) bool { return !b.routine }); b != nil {
+		return now - b.at
 	}
-	return now - w.barriers[0].at
+	return 0
 }
 
 // isBehind reports whether l is late with its whole worker, so that its own handler may not be to blame.

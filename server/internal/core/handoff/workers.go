@@ -25,6 +25,8 @@ type worker struct {
 	retiring bool
 	former   bool // see [Former]
 
+	checksBackends, noBackend bool // see [Backends]
+
 	stationary bool
 	noLegs     bool
 	pairs      bool
@@ -36,6 +38,8 @@ type worker struct {
 	barriers     []*barrier    // that it has yet to pass
 	check        *barrier      // of its fitness, if it has answered nothing since
 	trustedUntil time.Duration // till then it needs none
+	watch        *barrier      // like check, for [WatchWorkers]
+	nextWatch    time.Duration
 }
 
 // A process has one descriptor limit, however many listeners it has.
@@ -155,6 +159,7 @@ func (j Joined) apply(n *Node) {
 func (r Ready) apply(n *Node) {
 	if w := n.worker(r.Worker); w != nil {
 		w.ready = true
+		n.rememberServices()
 	}
 }
 
@@ -373,7 +378,10 @@ func (n *Node) closeGroup(w WorkerID, socket SocketID) {
 func (a Answered) apply(n *Node) {
 	if w := n.worker(a.Worker); w != nil {
 		w.slowness.answered(a.Handoff, n.now)
-		w.check, w.trustedUntil = nil, n.now+trustedFor
+		if w.watch == nil || w.watch.poll.ID != a.Handoff { // or a drain would often trust one that has only just hung
+			w.trustedUntil = n.now + trustedFor
+		}
+		w.check, w.watch = nil, nil
 		if w.owesFor(n.now) > hungAfter/2 {
 			w.slowness.lagsUntil = n.now + slowFor
 		}

@@ -2,30 +2,36 @@ package handoff
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
-// A bucket brings new clients, even if it has no connection. So a gateway refuses it if its workers
-// for one of the source's services are hung or full, or if it has none of those services. One that
-// lacks only some ([Fitness.Partial]) refuses if the source asks it to: it may be all that a host has which is going down.
+// A bucket brings new clients for every port, even if it has no connection. One rule, [Node.roomFor], says whether
+// a gateway can serve a port: some server must listen there that answers, has room, and reaches a backend if it needs one.
+// This file applies the rule to a source's services, and workers_health.go to the gateway's own.
+//
+// A gateway refuses a bucket if its workers for one of the source's services are hung or full, or if it has none of those services.
+// One that lacks some, or their backends ([Fitness.Partial]), refuses if the source asks it to: it may be all that a host has which is going down.
 // What the source lacks too is not asked for, so a fault that all gateways share changes nothing.
 
-// Services returns what this gateway's workers listen for, in order of port. Those that are leaving port by port still count for all.
+// Services returns what this gateway offers to new clients, in order of port.
 func (n *Node) Services() (services []Demand) {
-	partlyLeft := n.Leaving() && slices.ContainsFunc(n.workers, (*worker).listens)
 	for _, w := range n.workers {
 		vips := w.vips
 		if vips == nil {
 			vips = []netip.Addr{{}}
 		}
 		for _, vip := range vips {
-			if (w.listens() || partlyLeft) && !w.former {
+			if w.welcomes() && !w.noBackend {
 				services = appendNew(services, Demand{Port: w.port, VIP: vip, User: w.user, Bound: w.bound, Wildcard: w.wildcard})
 			}
 		}
+	}
+	for _, port := range n.openListeners {
+		services = append(services, Demand{Port: port, Open: true})
 	}
 	slices.SortStableFunc(services, func(a, b Demand) int { return cmp.Compare(a.Port, b.Port) })
 	return services
@@ -34,27 +40,17 @@ func (n *Node) Services() (services []Demand) {
 // FormerPorts returns those at which workers listen, and none wants new clients.
 func (n *Node) FormerPorts() (ports []uint32) {
 	for _, w := range n.workers {
-		if w.former && !slices.ContainsFunc(n.workers, func(o *worker) bool { return o.port == w.port && o.listens() && !o.former }) {
+		if w.former && !slices.ContainsFunc(n.workers, func(o *worker) bool { return o.port == w.port && o.welcomes() }) {
 			ports = appendNew(ports, uint32(w.port))
 		}
 	}
 	return ports
 }
 
-// Leaving reports whether the gateway's last workers are stopping, and only another gateway can take their connections.
-// A process is stopping once it has retired a port for which nobody else listens: it may wait for that before it retires the next.
-func (n *Node) Leaving() bool {
-	var stopping []*process
-	for _, w := range n.workers {
-		if w.retiring && !slices.ContainsFunc(n.workers, func(o *worker) bool { return o.port == w.port && !o.retiring }) {
-			stopping = append(stopping, w.process)
-		}
-	}
-	stays := func(w *worker) bool { return !w.retiring && !slices.Contains(stopping, w.process) }
-	return len(stopping) > 0 && len(n.sockets)+len(n.unplaced) > 0 && !slices.ContainsFunc(n.workers, stays)
-}
-
 func (w *worker) listens() bool { return w.ready && !w.retiring }
+
+// welcomes reports whether w listens for new clients.
+func (w *worker) welcomes() bool { return w.listens() && !w.former }
 
 func (CheckWorkers) apply(n *Node) {
 	for _, w := range n.workers {
@@ -75,6 +71,8 @@ type Fitness struct {
 	Trouble reason.Reason
 	// Unserved counts the services whose clients it could not serve.
 	Unserved int
+	// NoBackend says that some worker reaches none of its backends, whether or not its service was asked for.
+	NoBackend bool
 	// Unfit says that it would refuse even an empty bucket. One that lacks only some services never says so.
 	Unfit bool
 	// Room is for the service that has the least, of those that it serves.
@@ -94,20 +92,21 @@ func (n *Node) Fitness(services []Demand) (f Fitness) {
 	}
 	for _, w := range n.workers {
 		f.Checking = f.Checking || w.listens() && w.check != nil && !n.isHung(w)
+		f.NoBackend = f.NoBackend || w.welcomes() && w.noBackend
 		if w.listens() && n.isHung(w) {
 			f.Trouble = w.hang()
 		}
 	}
 	for _, d := range slices.Backward(services) {
-		if room, why := n.roomFor(d, false); why.Given() {
+		if room, why := n.roomFor(d, n.isHung); why.Given() {
 			f.Trouble, f.Unserved = why, f.Unserved+1
 		} else if f.Room == 0 || room < f.Room {
 			f.Room = room
 		}
 	}
 	lacked := slices.IndexFunc(services, func(d Demand) bool { return !n.has(d) })
-	if lacked >= 0 && slices.ContainsFunc(services, n.has) {
-		_, f.Trouble = n.roomFor(services[lacked], false)
+	if lacked >= 0 && slices.ContainsFunc(services, n.listensFor) {
+		_, f.Trouble = n.roomFor(services[lacked], n.isHung)
 	} else if why := n.unfit(Offer{Services: services}); why.Given() {
 		f.Trouble, f.Unfit = why, true
 	}
@@ -118,10 +117,11 @@ func (n *Node) Fitness(services []Demand) (f Fitness) {
 // gets its chance though it seems hung: it may be only slow, and the vote will tell.
 func (n *Node) unfit(o Offer) reason.Reason {
 	services := n.byVIP(o.Services)
-	hasAny := slices.ContainsFunc(services, n.has)
+	hasAny := slices.ContainsFunc(services, n.listensFor)
 	for _, d := range services {
 		tried := slices.ContainsFunc(o.Demand, func(other Demand) bool { return other.Port == d.Port })
-		if _, why := n.roomFor(d, tried); why.Given() && (o.AllServices || n.has(d) || !hasAny) {
+		hung := func(w *worker) bool { return !tried && n.isHung(w) }
+		if _, why := n.roomFor(d, hung); why.Given() && (o.AllServices || n.has(d) || !hasAny) {
 			return why
 		}
 	}
@@ -142,19 +142,34 @@ func (n *Node) byVIP(services []Demand) (split []Demand) {
 	return split
 }
 
-func (n *Node) has(service Demand) bool {
-	return slices.ContainsFunc(n.workers, func(w *worker) bool { return w.listens() && w.matches(service) })
+// listensFor reports whether some server listens for a service's new clients.
+func (n *Node) listensFor(d Demand) bool {
+	return n.hasOpenListener(d) || slices.ContainsFunc(n.workers, func(w *worker) bool { return w.welcomes() && w.matches(d) })
+}
+
+// has is listensFor, but for the workers that reach no backend.
+func (n *Node) has(d Demand) bool {
+	return n.hasOpenListener(d) || slices.ContainsFunc(n.workers, func(w *worker) bool { return w.welcomes() && w.matches(d) && !w.noBackend })
+}
+
+func (n *Node) hasOpenListener(d Demand) bool {
+	return d.Open && slices.Contains(n.openListeners, d.Port)
 }
 
 // roomFor returns how many new clients of a service could be served, or else why none could.
-func (n *Node) roomFor(d Demand, evenIfHung bool) (room int, why reason.Reason) {
-	why = cmp.Or(n.mismatch(d), noWorkerFor(d.Port))
+func (n *Node) roomFor(d Demand, hung func(*worker) bool) (room int, why reason.Reason) {
+	if n.hasOpenListener(d) {
+		return math.MaxInt32, reason.Reason{} // nothing more is known of that server
+	}
+	why = cmp.Or(n.mismatch(d), noServerFor(d))
 	for _, w := range n.workers {
 		switch {
-		case !w.listens() || !w.matches(d):
-		case n.isHung(w) && !evenIfHung:
+		case !w.welcomes() || !w.matches(d):
+		case w.noBackend:
+			why = reason.NoWorker.Becausef("its server on port %d reaches none of its backends", w.port)
+		case hung(w):
 			why = w.hang()
-		case w.process.room <= 0:
+		case !w.fits(1):
 			why = noRoomFor(d.Port)
 		default:
 			room += w.process.room
@@ -168,6 +183,13 @@ func (n *Node) roomFor(d Demand, evenIfHung bool) (room int, why reason.Reason) 
 
 func (w *worker) hang() reason.Reason {
 	return reason.NoWorker.Becausef("its server on port %d (process %d) does not answer", w.port, w.process.id)
+}
+
+func noServerFor(d Demand) reason.Reason {
+	if d.Open {
+		return reason.NoWorker.Becausef("it has no server on the open port %d", d.Port)
+	}
+	return noWorkerFor(d.Port)
 }
 
 func noWorkerFor(port uint16) reason.Reason {

@@ -15,6 +15,7 @@ type barrier struct {
 	at             time.Duration
 	asked, unheard []*worker
 	heard          func(Answered) // may be nil
+	routine        bool           // no handoff waits for it, or judges a worker by it
 }
 
 // ask polls those of the workers that b has not.

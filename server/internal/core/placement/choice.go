@@ -14,7 +14,7 @@ const (
 	// roundsForgiven is how many rounds a target may fail and lose no rank. A busy moment can spoil one.
 	roundsForgiven = 1
 	// troubleRank is added for a target that says what is wrong with it, again for each service
-	// that it could not serve, and again if it is unfit.
+	// that it could not serve, again if it lacks a backend, and again if it is unfit.
 	troubleRank = 2
 )
 
@@ -30,6 +30,9 @@ func (r Record) Rank(t Target) int {
 	rank := r[t.Peer] / (roundsForgiven + 1)
 	if t.Trouble.Given() {
 		rank += troubleRank * (1 + t.Unserved)
+	}
+	if t.NoBackend {
+		rank += troubleRank
 	}
 	if t.Unfit {
 		rank += troubleRank
@@ -54,6 +57,8 @@ func (r Record) Choose(targets []Target) (best, rest []Target) {
 func (t Target) Objection() reason.Reason {
 	if t.Trouble.Given() {
 		return t.Trouble
+	} else if t.NoBackend {
+		return reason.NoWorker.Because("one of its servers reaches none of its backends")
 	}
 	return reason.ConnectionsRefused.Because("its handoffs have failed")
 }

@@ -39,7 +39,7 @@ func (l *loop) unaccepted(queues *acceptQueues) (texts []string) {
 	for _, q := range queues.waiting {
 		addr, port := q.Local.Addr(), q.Local.Port()
 		_, owned := l.portOwners[port]
-		if (owned || slices.Contains(l.listedPorts, port)) && (addr.IsUnspecified() || slices.Contains(l.layout.VIPs, addr)) {
+		if (owned || slices.Contains(l.listedPorts, port)) && l.reachedByClients(addr) {
 			texts = append(texts, fmt.Sprintf("the server on port %d has yet to accept %d clients, whose input may have been acknowledged", port, q.Clients))
 		}
 	}

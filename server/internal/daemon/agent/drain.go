@@ -186,11 +186,16 @@ func (g drainGateway) couldRelieve(other fleet.Gateway) bool {
 const probeTimeout = 2 * time.Second
 
 func (g drainGateway) Probe(ctx context.Context, other fleet.Gateway) (placement.Target, error) {
+	g.mail.do((*loop).noteOpenListeners)
+	return g.ProbeFor(ctx, other, ask(g.mail, (*handoff.Node).Services))
+}
+
+func (g drainGateway) ProbeFor(ctx context.Context, other fleet.Gateway, services []handoff.Demand) (placement.Target, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var s *wire.GatewayStatus
 	err := g.peers.Call(other.Addr, func(conn grpc.ClientConnInterface) (err error) {
-		s, err = wire.NewAgentClient(conn).Probe(ctx, wire.EncodeProbe(ask(g.mail, (*handoff.Node).Services)))
+		s, err = wire.NewAgentClient(conn).Probe(ctx, wire.EncodeProbe(services))
 		return err
 	})
 	switch {
@@ -208,6 +213,9 @@ func (g drainGateway) PassOn(ctx context.Context, owner netip.Addr, shares []bal
 	_, err := wire.CallBalancer(ctx, g.peers, owner, func(ctx context.Context, c wire.BalancerClient) (*wire.Empty, error) {
 		return c.PassOn(ctx, wire.EncodeShares(shares))
 	})
+	if why := wire.DecodeFailure(err); why.Given() {
+		return why
+	}
 	return err
 }
 

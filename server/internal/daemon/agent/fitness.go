@@ -3,9 +3,9 @@ package agent
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"time"
 
-	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -30,22 +30,38 @@ func (m mailbox) awaitFitness(ctx context.Context, services []handoff.Demand, pa
 	return m.knownFitness(services)
 }
 
-func (g drainGateway) Health(check bool) (balance.Health, int) {
-	s := call(g.mail, (*loop).status)
-	if leaving := ask(g.mail, (*handoff.Node).Leaving); leaving || s.Listeners == 0 {
-		// One that has only lost its link goes on serving.
-		if len(call(g.mail, func(l *loop) []string { return l.absentWorkers(l.node.Unlinked) })) == 0 {
-			if leaving {
-				return balance.Leaving, s.Buckets
-			} else if call(g.mail, func(l *loop) bool { return len(l.portOwners) > 0 }) {
-				return balance.Lost, s.Buckets
-			}
-			return balance.NoWorker, s.Buckets
-		}
-	} else if check && !g.mail.fitness(ask(g.mail, (*handoff.Node).Services)).Trouble.Given() {
-		return balance.Well, s.Buckets
+// noteOpenListeners looks for the servers of the open ports. If it cannot, its last look stands.
+func (l *loop) noteOpenListeners() {
+	if len(l.listedPorts) == 0 {
+		return
 	}
-	return balance.Ailing, s.Buckets
+	listeners, err := l.table.ListenerAddrs()
+	if err != nil {
+		return
+	}
+	ports := slices.DeleteFunc(slices.Clone(l.listedPorts), func(port uint16) bool {
+		_, owned := l.portOwners[port]
+		return owned || !slices.ContainsFunc(listeners, func(at netip.AddrPort) bool { return at.Port() == port && l.reachedByClients(at.Addr()) })
+	})
+	l.step(handoff.OpenListeners{Ports: ports})
+}
+
+// reachedByClients reports whether a listener at addr gets any clients of the VIPs.
+func (l *loop) reachedByClients(addr netip.Addr) bool {
+	return addr.IsUnspecified() || slices.Contains(l.layout.VIPs, addr)
+}
+
+func (g drainGateway) Condition() (c handoff.Condition, buckets int) {
+	c = call(g.mail, func(l *loop) handoff.Condition {
+		l.noteOpenListeners()
+		l.step(handoff.WatchWorkers{})
+		c := l.node.Condition()
+		if (c.Health.Deserted() || c.Health == handoff.Lacking) && len(l.absentWorkers(l.node.Unlinked)) > 0 {
+			return handoff.Condition{Health: handoff.Ailing} // one that has only lost its link goes on serving
+		}
+		return c
+	})
+	return c, call(g.mail, (*loop).status).Buckets
 }
 
 func (g drainGateway) DelayRefusals(d time.Duration) error { return g.gate.DelayRefusals(d) }

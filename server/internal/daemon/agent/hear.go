@@ -90,6 +90,7 @@ func (s *reader) hear(w *worker) error {
 			s.post(handoff.AbandonedEarlier{Worker: w.id, Ago: ago})
 		}
 		s.post(handoff.Former{Worker: w.id, Is: body.Ready.GetFormer()})
+		s.post(handoff.Backends{Worker: w.id, Checked: body.Ready.ReachesBackend != nil, Reached: body.Ready.GetReachesBackend()})
 		s.post(handoff.Ready{Worker: w.id})
 	case *workerlink.Message_Retire:
 		s.retiring = true

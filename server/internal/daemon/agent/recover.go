@@ -2,8 +2,10 @@ package agent
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
@@ -74,6 +76,7 @@ func (l *loop) recover(leeway time.Duration) (err error) {
 		MaxLoans: loansWithin(workerlink.DescriptorLimit()), OpenPorts: l.listedPorts,
 	}, now(), r)
 	l.performAll(actions)
+	l.step(handoff.ServedBefore{Ports: slices.Sorted(maps.Keys(l.portOwners))})
 	l.step(l.admission())
 	return l.failure
 }

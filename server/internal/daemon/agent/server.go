@@ -67,6 +67,7 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 		Unattended: uint32(s.unattended()), DrainTrouble: s.drainer.Trouble(),
 		Boot: s.boot, Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.mail, (*handoff.Node).Room)),
 		KeptOut: call(s.mail, (*loop).keptOut), FormerPorts: ask(s.mail, (*handoff.Node).FormerPorts),
+		Ports: ask(s.mail, (*handoff.Node).Ports), ChecksBackends: ask(s.mail, (*handoff.Node).ChecksBackends),
 	}, nil
 }
 
@@ -78,6 +79,7 @@ func (s *server) Probe(ctx context.Context, r *wire.ProbeRequest) (*wire.Gateway
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	s.mail.do((*loop).noteOpenListeners)
 	s.mail.post(handoff.CheckWorkers{})
 	// A request that is cut short counts against the store's member, so this one outlasts an impatient source.
 	ping, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout*3/4)

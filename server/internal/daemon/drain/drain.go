@@ -78,7 +78,7 @@ func (op *Operation) drain(ctx context.Context) error {
 		}
 		// Until it was marked, it could still inherit from a dead gateway.
 		if s := g.State(); s.Empty() && s.EmptySince(emptied.Status) {
-			return op.checkAbandoned(s)
+			return cmp.Or(op.checkAbandoned(s), op.checkServed())
 		}
 		if err := op.setMode(ctx, fleet.Draining); err != nil {
 			return err

@@ -56,6 +56,8 @@ type Gateway interface {
 	Known() []fleet.Gateway
 	// Probe asks another gateway how loaded and how fit it is, or why it takes nothing.
 	Probe(context.Context, fleet.Gateway) (placement.Target, error)
+	// ProbeFor is Probe for other services than this gateway offers.
+	ProbeFor(context.Context, fleet.Gateway, []handoff.Demand) (placement.Target, error)
 	// Arrivals asks another gateway what has become of the connections that this one has moved to it.
 	Arrivals(ctx context.Context, target netip.Addr) (Arrivals, error)
 	// Room asks another gateway how many more connections it can take on each port.
@@ -65,8 +67,8 @@ type Gateway interface {
 	// Inventories returns a way to take one. Its requests and accept queues are those that have lasted since this call.
 	Inventories(context.Context) func() Inventory
 
-	// Health says how its own workers are, and how many buckets it has. They are Well only if it is told to check.
-	Health(check bool) (_ balance.Health, buckets int)
+	// Condition polls its own servers, and says how they are and how many buckets it has.
+	Condition() (_ handoff.Condition, buckets int)
 	// DelayRefusals has new clients that find no worker wait for up to so long, and not be refused.
 	DelayRefusals(time.Duration) error
 	// Away sorts those of the buckets that are elsewhere by their last known owner.

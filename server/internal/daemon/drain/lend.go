@@ -2,12 +2,16 @@ package drain
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
@@ -20,15 +24,16 @@ type Notebook interface {
 	SetLent([]steering.Bucket)
 }
 
-// Lend gives the gateway's buckets away while it has no worker, and takes them back afterwards, until ctx ends.
+// Lend gives the gateway's buckets away while it cannot serve a port that others can, and takes them back afterwards, until ctx ends.
 func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) {
 	var lender balance.Lender
-	was := balance.Well
+	was := handoff.Well
 	for begun := time.Now(); ctx.Err() == nil; tick.Wait(ctx, healthInterval) {
 		mode := d.gateway.Mode()
 		if mode == "" {
 			continue // it has yet to join
 		}
+		c, buckets := d.gateway.Condition() // even if it is drained, since that is what watches its workers
 		// After a drain, it is for the operator to fill it.
 		last := d.lastDrain.Load()
 		draining := d.drainBegun.Swap(false) || last != nil && !last.finished()
@@ -40,21 +45,26 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 			continue
 		}
 		lent := notes.Lent()
-		health, buckets := d.gateway.Health(len(lent) > 0)
-		step := lender.Step(time.Since(begun), health, buckets > 0, len(lent) > 0)
-		if health.Deserted() && health != was && buckets > 0 { // a worker can come and go between two looks
-			d.delayRefusals(ctx)
+		step := lender.Step(time.Since(begun), c.Health, buckets > 0, len(lent) > 0)
+		if c.Health.Deserted() && c.Health != was && buckets > 0 { // a worker can come and go between two looks
+			d.delayRefusals(ctx, c)
 		}
-		was = health
+		was = c.Health
 		switch step {
 		case balance.Wait:
 		case balance.Lend:
-			if !d.lend(ctx, notes, health) {
+			if to := d.borrowers(ctx, c); len(to) == 0 {
 				lender.FoundNone(time.Since(begun), len(d.gateway.Known()))
+			} else if !d.busy() && lender.Found(time.Since(begun)) { // or it would ask back what a command has moved
+				d.lend(ctx, notes, c, to)
 			}
 		case balance.Reclaim:
-			if away := d.reclaim(ctx, self, lent); ctx.Err() == nil { // an agent that is stopping sees no buckets
+			away, refused := d.reclaim(ctx, self, lent)
+			if ctx.Err() == nil { // an agent that is stopping sees no buckets
 				notes.SetLent(away)
+			}
+			if refused {
+				lender.Refused(time.Since(begun))
 			}
 		case balance.Forget:
 			notes.SetLent(nil)
@@ -63,9 +73,9 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 }
 
 // delayRefusals keeps new clients waiting only if they have something to wait for. A service that is down everywhere refuses them.
-func (d *Drainer) delayRefusals(ctx context.Context) {
+func (d *Drainer) delayRefusals(ctx context.Context, c handoff.Condition) {
 	err := d.gateway.DelayRefusals(balance.LentWithin) // first, since the search may outlast the gate's own delay
-	if err == nil && len(d.borrowers(ctx)) == 0 {
+	if err == nil && len(d.borrowers(ctx, c)) == 0 {
 		err = d.gateway.DelayRefusals(0)
 	}
 	if err != nil {
@@ -73,52 +83,86 @@ func (d *Drainer) delayRefusals(ctx context.Context) {
 	}
 }
 
-// borrowers returns the other gateways that are well.
-func (d *Drainer) borrowers(ctx context.Context) []placement.Target {
+// borrowers returns the other gateways that can serve all that this one can, and the most of what it cannot.
+func (d *Drainer) borrowers(ctx context.Context, c handoff.Condition) []placement.Target {
 	others, err := d.gateway.Others(ctx)
 	if err != nil {
 		return nil
 	}
 	found := (&Operation{gateway: d.gateway}).ask(ctx, others)
-	return slices.DeleteFunc(found.targets, func(t placement.Target) bool { return t.Trouble.Given() })
+	clients, may := conns(d.gateway.Loads()), d.MayMoveUnasked()
+	if c.Health == handoff.Leaving { // its own servers have asked for this
+		may = func(p steering.Peer) bool { return !d.isCutter(p) }
+	}
+	well := slices.DeleteFunc(found.targets, func(t placement.Target) bool { return t.Trouble.Given() || clients > 0 && !may(t.Peer) })
+	if len(c.Services) > 0 {
+		well = d.thatServe(ctx, well, c.Services)
+	}
+	well, _ = placement.Record{}.Choose(well)
+	room := 0
+	for _, t := range well {
+		room += t.Room
+	}
+	if c.Health == handoff.Full && room < clients { // they would be full next
+		return nil
+	}
+	return well
 }
 
-// lend notes the buckets before it tries to give them away. It reports whether it found a borrower.
-func (d *Drainer) lend(ctx context.Context, notes Notebook, health balance.Health) bool {
-	well := d.borrowers(ctx)
-	if health == balance.Leaving { // otherwise it has no client to lose
-		well = slices.DeleteFunc(well, func(t placement.Target) bool { return d.isCutter(t.Peer) })
+// thatServe asks the targets about some services, and returns the answers of those that serve any.
+func (d *Drainer) thatServe(ctx context.Context, targets []placement.Target, services []handoff.Demand) []placement.Target {
+	found := make([]placement.Target, len(targets))
+	var probing sync.WaitGroup
+	for i, t := range targets {
+		probing.Go(func() { found[i], _ = d.gateway.ProbeFor(ctx, fleet.Gateway{Peer: t.Peer}, services) })
 	}
-	if len(well) == 0 {
-		return false
+	probing.Wait()
+	return slices.DeleteFunc(found, func(t placement.Target) bool { return t.Room == 0 })
+}
+
+// lend notes the buckets before it tries to give them away. A full gateway can serve again once half
+// have gone, and would be full again if they came back, so it gives those for good.
+func (d *Drainer) lend(ctx context.Context, notes Notebook, c handoff.Condition, to []placement.Target) {
+	loads := d.gateway.Loads()
+	if c.Health == handoff.Full {
+		loads = placement.Pick(loads, (conns(loads)+1)/2)
 	}
 	var shares []balance.Share
 	lent := notes.Lent()
-	for _, b := range placement.Spread(d.gateway.Loads(), well, grain) {
+	for _, b := range placement.Spread(loads, to, grain) {
 		shares, lent = append(shares, balance.Share{To: b.Target, Buckets: b.Buckets}), append(lent, b.Buckets...)
 	}
-	if len(shares) > 0 {
-		slices.Sort(lent)
-		notes.SetLent(slices.Compact(lent))
-		ctx, cancel := context.WithTimeout(ctx, balance.MoveTimeout)
-		defer cancel()
-		_, _ = d.ShedIfIdle(ctx, "the agent, which has no worker", shares) // it logs any failure
+	if len(shares) == 0 {
+		return
 	}
-	return true
+	if slices.Sort(lent); c.Health != handoff.Full {
+		notes.SetLent(slices.Compact(lent))
+	}
+	ctx, cancel := context.WithTimeout(ctx, balance.MoveTimeout)
+	defer cancel()
+	_, _ = d.ShedIfIdle(ctx, "the agent, which "+describe(c), shares) // it logs any failure
 }
 
-// reclaim returns the buckets that are still away.
-func (d *Drainer) reclaim(ctx context.Context, self steering.Peer, lent []steering.Bucket) (away []steering.Bucket) {
+func describe(c handoff.Condition) string {
+	if len(c.Services) == 0 {
+		return "has no worker"
+	}
+	return fmt.Sprint("cannot serve port ", c.Services[0].Port)
+}
+
+// reclaim returns the buckets that are still away, and whether some are because this gateway lacks a port of their owner's.
+func (d *Drainer) reclaim(ctx context.Context, self steering.Peer, lent []steering.Bucket) (away []steering.Bucket, refused bool) {
 	for owner, buckets := range d.gateway.Away(lent) {
 		wait, cancel := context.WithTimeout(ctx, balance.MoveTimeout)
 		if !d.drainBegun.Load() {
 			err := d.gateway.PassOn(wait, owner, []balance.Share{{To: self, Buckets: buckets}})
-			d.log.Info("it has a worker again, and asked for its buckets back", "owner", owner, "buckets", len(buckets), "error", err)
+			d.log.Info("it can serve again, and asked for its buckets back", "owner", owner, "buckets", len(buckets), "error", err)
+			refused = refused || reason.NoWorker.In(err)
 		}
 		cancel()
 	}
 	for _, buckets := range d.gateway.Away(lent) {
 		away = append(away, buckets...)
 	}
-	return away
+	return away, refused
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -20,12 +21,15 @@ type workerlessGateway struct {
 	delayed time.Duration
 }
 
-func (*workerlessGateway) Mode() fleet.Mode                  { return fleet.Serving }
-func (*workerlessGateway) Health(bool) (balance.Health, int) { return balance.NoWorker, 1 }
-func (*workerlessGateway) Lent() []steering.Bucket           { return nil }
-func (*workerlessGateway) SetLent([]steering.Bucket)         {}
-func (*workerlessGateway) Loads() []steering.Load            { return nil }
-func (*workerlessGateway) Known() []fleet.Gateway            { return nil }
+func (*workerlessGateway) Mode() fleet.Mode          { return fleet.Serving }
+func (*workerlessGateway) Lent() []steering.Bucket   { return nil }
+func (*workerlessGateway) SetLent([]steering.Bucket) {}
+func (*workerlessGateway) Loads() []steering.Load    { return nil }
+func (*workerlessGateway) Known() []fleet.Gateway    { return nil }
+
+func (*workerlessGateway) Condition() (handoff.Condition, int) {
+	return handoff.Condition{Health: handoff.NoWorker}, 1
+}
 
 func (g *workerlessGateway) DelayRefusals(d time.Duration) error {
 	g.delayed = d
@@ -58,12 +62,12 @@ type briefWorker struct {
 	looks int
 }
 
-func (g *briefWorker) Health(bool) (balance.Health, int) {
+func (g *briefWorker) Condition() (handoff.Condition, int) {
 	if g.looks++; g.looks == 1 {
-		return balance.NoWorker, 1
+		return handoff.Condition{Health: handoff.NoWorker}, 1
 	}
 	g.alone = true
-	return balance.Lost, 1
+	return handoff.Condition{Health: handoff.Lost}, 1
 }
 
 func TestNewClientsWaitThoughTheWorkerCrashedBeforeItWasSeen(t *testing.T) {

@@ -61,7 +61,6 @@ type Operation struct {
 	emptied     time.Time         // when its last bucket left, if it has; only its own goroutine uses this
 	foundNone   bool              // at its last look for targets; only its own goroutine uses this
 	was         fleet.Mode        // as a drain began; likewise
-	tookPartial bool              // likewise
 	credit      credit            // likewise
 	silence     silence           // likewise
 	sent        []steering.Bucket // those that it has committed; only its own goroutine uses this
@@ -72,6 +71,9 @@ type Operation struct {
 	owesEarlier bool              // it is to move what earlier moves left behind, too
 	leftBehind  atomic.Int64      // their connections that are still here, once all have gone
 	handshakes  atomic.Int64      // likewise
+
+	partial  map[steering.Peer]reason.Reason // what the targets of this round lack; only its own goroutine uses this
+	unserved []reason.Reason                 // what those lacked that have taken buckets; likewise
 
 	mu             sync.Mutex
 	evictTerms     evictTerms

@@ -88,6 +88,9 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 			if addr := o.Batch.Target.Addr; committed && !slices.Contains(op.filled, addr) {
 				op.filled = append(op.filled, addr)
 			}
+			if why, lacks := op.partial[o.Batch.Target]; committed && lacks && !slices.Contains(op.unserved, why) {
+				op.unserved = append(op.unserved, why)
+			}
 			if committed && !op.isDrain {
 				op.sent, op.sentConns = append(op.sent, o.Buckets...), op.sentConns+o.Conns
 			}
@@ -161,7 +164,7 @@ func (op *Operation) intend(ctx context.Context, batches []placement.Batch) erro
 			moves = append(moves, handoff.Move{Bucket: bucket, Target: b.Target})
 		}
 	}
-	op.gateway.Intend(handoff.Intend{Moves: moves, AllServices: !op.automatic && !op.tookPartial})
+	op.gateway.Intend(handoff.Intend{Moves: moves, AllServices: len(op.partial) == 0})
 	// To give up sooner would only put another plan behind this one, and a slow store would never have the latest.
 	return op.waitWhile(slowPlan, func() error {
 		for ; !op.gateway.State().Planned; sleep(ctx, time.Millisecond) {

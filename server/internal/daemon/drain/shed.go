@@ -37,7 +37,7 @@ func (d *Drainer) Refill(ctx context.Context, by string, shares []balance.Share)
 // way to any other operation, and does nothing if one is running.
 func (d *Drainer) ShedIfIdle(ctx context.Context, by string, shares []balance.Share) (Progress, error) {
 	d.mu.Lock()
-	if d.current != nil && !d.current.finished() {
+	if d.busyLocked() {
 		d.mu.Unlock()
 		return Progress{}, nil
 	}
@@ -49,6 +49,14 @@ func (d *Drainer) ShedIfIdle(ctx context.Context, by string, shares []balance.Sh
 	<-op.Done()
 	return op.Progress(), op.Err()
 }
+
+func (d *Drainer) busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.busyLocked()
+}
+
+func (d *Drainer) busyLocked() bool { return d.current != nil && !d.current.finished() }
 
 func newShed(by string, shares []balance.Share) *Operation {
 	op := &Operation{by: by, chosen: map[steering.Bucket]steering.Peer{}}
@@ -88,6 +96,9 @@ func (op *Operation) shed(ctx context.Context) error {
 		}
 		r := op.attemptChosen(ctx, batches, pacer, patience)
 		left -= r.buckets
+		if r.buckets == 0 && op.automatic && reason.NoWorker.In(r.trouble) {
+			return r.trouble // whoever chose that target will choose again
+		}
 		if r.buckets == 0 && ctx.Err() == nil {
 			if err := op.checkChosen(ctx, batches); err != nil {
 				return err

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 const (
@@ -52,7 +53,12 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 		return nil, err
 	}
 	best, rest := op.record.Choose(found.targets)
-	op.foundNone, op.tookPartial = len(best) == 0, slices.ContainsFunc(best, placement.Target.Partial)
+	op.foundNone, op.partial = len(best) == 0, map[steering.Peer]reason.Reason{}
+	for _, t := range best {
+		if t.Partial() {
+			op.partial[t.Peer] = about(found.gateway(t), t.Trouble)
+		}
+	}
 	for _, t := range rest {
 		found.unfit = append(found.unfit, about(found.gateway(t), t.Objection()))
 	}

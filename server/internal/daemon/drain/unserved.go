@@ -26,6 +26,14 @@ func unserved(reasons []reason.Reason) error {
 	return fmt.Errorf("%w (%w); %s", errUnserved, reason.NoWorker.Because(summary(reasons)), remedyForUnserved)
 }
 
+// checkServed fails if the drain has had to give buckets to a gateway that lacks a port.
+func (op *Operation) checkServed() error {
+	if len(op.unserved) == 0 {
+		return nil
+	}
+	return reason.NoWorker.Becausef("it is empty, but no target could serve every port, so some clients now fail (%s); put that server right", summary(op.unserved))
+}
+
 // dropPartial takes the targets that lack a port out of s, and says what each lacks.
 func (op *Operation) dropPartial(s *survey) (lacks []reason.Reason) {
 	if op.goingDown.Load() {

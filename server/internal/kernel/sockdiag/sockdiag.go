@@ -107,6 +107,12 @@ func (c *Conn) AwaitingAccept() (queues []AcceptQueue, err error) {
 	return queues, err
 }
 
+// ListenerAddrs returns the address of each listening socket.
+func (c *Conn) ListenerAddrs() (addrs []netip.AddrPort, err error) {
+	err = c.dump(1<<unix.BPF_TCP_LISTEN, func(r reply) { addrs = append(addrs, r.Local) })
+	return addrs, err
+}
+
 // Listeners returns the port of each listening socket, by its inode.
 func (c *Conn) Listeners() (map[uint32]uint16, error) {
 	ports := map[uint32]uint16{}

@@ -33,12 +33,14 @@ type GatewayStatus struct {
 	Listeners   int               `json:"listeners"`
 	Counters    map[string]uint64 `json:"counters,omitempty"`
 
-	cannotReach string // another gateway
+	cannotReach string              // another gateway
+	said        *wire.GatewayStatus // nil if its agent did not answer
 }
 
 func (c *Client) statusOf(ctx context.Context, m fleet.Members) Status {
 	all := make([]GatewayStatus, len(m.Gateways))
 	_ = Each(m.Gateways, func(i int, g fleet.Gateway) error { all[i] = c.gatewayStatus(ctx, g); return nil })
+	noteUnserved(all)
 	noteNeighbours(all)
 	noteNoSuccessor(all, m)
 	slices.SortStableFunc(all, func(a, b GatewayStatus) int { return shorterFirst(a.Name, b.Name) })
@@ -68,7 +70,7 @@ func (c *Client) gatewayStatus(ctx context.Context, g fleet.Gateway) GatewayStat
 		}
 		return out
 	}
-	out.State, out.cannotReach = cmp.Or(s.Mode, out.State), s.UnreachableNeighbour
+	out.State, out.cannotReach, out.said = cmp.Or(s.Mode, out.State), s.UnreachableNeighbour, s
 	out.Connections, out.Buckets, out.Stragglers = int(s.Connections+s.Unattended), int(s.Buckets), int(s.Stragglers)
 	out.Unattended = int(s.Unattended)
 	out.Handoffs, out.Listeners, out.Counters = int(s.Handoffs), int(s.Listeners), s.Counters

@@ -120,6 +120,7 @@ var checks = []check{
 	{"mtu", datapaths, []string{"pings", "link"}, (*exam).checkMTU},
 	{"lease", gateways, []string{"fleet"}, (*exam).checkLease},
 	{"legs", gateways, []string{"fleet", "link"}, (*exam).checkLegRoutes},
+	{"servers", gateways, []string{"fleet"}, (*exam).checkServers},
 	{"egress", gateways, []string{"fleet", "repair"}, (*exam).checkEgress},
 	{"clock", all, []string{"fleet"}, (*exam).checkClock},
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,8 +42,8 @@ func (e *exam) isSelf(p peer) bool { return p.addr == e.Addr && p.role == e.Role
 // A reply is what a peer's daemon said.
 type reply struct {
 	peer
-	err    error
-	leased bool
+	err     error
+	gateway *wire.GatewayStatus // nil for a front
 	// Its clock is ahead of this host's by offset, give or take doubt.
 	offset, doubt time.Duration
 	timed         bool
@@ -79,7 +80,7 @@ func (e *exam) call(pool *wire.Pool, p peer) reply {
 		clock, r.err = s.GetClockNs(), err
 	} else {
 		s, err := pool.Status(ctx, p.addr)
-		clock, r.leased, r.err = s.GetClockNs(), s.GetLeased(), err
+		clock, r.gateway, r.err = s.GetClockNs(), s, err
 	}
 	r.doubt = time.Since(begun) / 2
 	r.offset, r.timed = time.Unix(0, clock).Sub(begun.Add(r.doubt)), clock != 0
@@ -116,10 +117,26 @@ func (e *exam) checkLease() Finding {
 	switch {
 	case i < 0:
 		return skip("this gateway's agent does not answer, or has not joined")
-	case !e.replies[i].leased:
+	case !e.replies[i].gateway.GetLeased():
 		return fail("the gate has no lease, so it sends nothing", "let UDP 7401 through between this gateway and the fronts, both ways, and run the doctor on a front")
 	}
 	return ok("the gate has one")
+}
+
+func (e *exam) checkServers() Finding {
+	var own *wire.GatewayStatus
+	ports := admin.FleetPorts{}
+	for _, r := range e.replies {
+		if ports.Add(r.name, r.gateway); e.isSelf(r.peer) {
+			own = r.gateway
+		}
+	}
+	if len(own.GetPorts()) == 0 {
+		return skip("this gateway's agent does not answer, or knows of no server yet")
+	} else if unserved := ports.Unserved(own); len(unserved) > 0 {
+		return fail(strings.Join(unserved, "; "), "start or resume that server, or mend its path to its backends; until then this gateway is given no buckets")
+	}
+	return ok("it can serve %d ports", len(own.GetPorts()))
 }
 
 // names lists the first few.

@@ -130,6 +130,9 @@ func (r *roll) refill(ctx context.Context) error {
 	if r.result.Refilled = last.Moved; last.Moved > 0 {
 		r.Say(fmt.Sprintf("moved %d connections to the gateways that were left empty", last.Moved))
 	}
+	if last.Handshakes > 0 {
+		r.Say(fmt.Sprintf("%d handshakes are unfinished, and each will follow its bucket if it finishes", last.Handshakes))
+	}
 	for _, why := range last.PassedOver {
 		r.Say("the refill left out " + why + "; a patched gateway may stay empty until that is back and you run 'relay rebalance'")
 	}

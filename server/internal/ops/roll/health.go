@@ -19,6 +19,8 @@ const (
 	healthInterval = 200 * time.Millisecond
 	// askTimeout is generous, because a gateway that misses it is passed over.
 	askTimeout = 5 * time.Second
+	// backendsKnownAfter is by when a worker has noticed that the hook has cut it off from its backends.
+	backendsKnownAfter = 4 * time.Second
 	// shutdownTime is how long a host that is likely to reboot again is left empty, though its shutdown would drain it.
 	shutdownTime = 2 * time.Minute
 )
@@ -26,7 +28,14 @@ const (
 // A report is what a gateway's agent said of it.
 type report struct{ *wire.GatewayStatus }
 
+// ports are those at which its servers listen for new clients. An agent of 4c1246d1 names them only in its Room.
 func (r report) ports() (ports []uint16) {
+	for _, port := range slices.Sorted(maps.Keys(r.GetPorts())) {
+		ports = append(ports, uint16(port))
+	}
+	if len(ports) > 0 {
+		return ports
+	}
 	for _, port := range slices.Sorted(maps.Keys(r.GetRoom())) {
 		if !slices.Contains(r.GetFormerPorts(), port) {
 			ports = append(ports, uint16(port))
@@ -45,10 +54,11 @@ func (r *roll) ask(ctx context.Context, name string) (report, error) {
 
 // A life is what must stay the same for a host to count as healthy.
 type life struct {
-	incarnation uint64
-	listeners   uint32
-	boot        string
-	frontBoot   string
+	incarnation    uint64
+	listeners      uint32
+	boot           string
+	frontBoot      string
+	checksBackends bool
 }
 
 func (t *turn) examine(ctx context.Context) (l life, host admin.Description, err error) {
@@ -57,6 +67,7 @@ func (t *turn) examine(ctx context.Context) (l life, host admin.Description, err
 		if err == nil {
 			err = t.checkHealth(r)
 		}
+		l.checksBackends = r.GetChecksBackends()
 		if l.incarnation, l.listeners, l.boot = r.GetPeer().GetIncarnation(), r.GetListeners(), r.GetBoot(); err != nil {
 			return l, host, err
 		}
@@ -127,7 +138,7 @@ func (t *turn) awaitHealth(ctx context.Context) error {
 			fallthrough
 		case reached && t.MayReboot && time.Since(begun) < shutdownTime:
 			giveUp = time.Now().Add(t.HealthTimeout) // that reboot gets as long as the first
-		case time.Since(since) < t.HealthyFor:
+		case time.Since(since) < t.HealthyFor, now.checksBackends && time.Since(begun) < backendsKnownAfter:
 		default:
 			return t.checkNoRebootIsDue(boot, exposed)
 		}
@@ -159,6 +170,9 @@ func (t *turn) checkHealth(r report) error {
 		if !slices.Contains(r.ports(), port) {
 			return fmt.Errorf("it has no worker for port %d", port)
 		}
+	}
+	if failing := admin.FailingPorts(r.GatewayStatus); len(failing) > 0 {
+		return errors.New(failing[0])
 	}
 	return nil
 }

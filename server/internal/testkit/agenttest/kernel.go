@@ -136,6 +136,8 @@ func (k *kernel) List() (all []sockdiag.Socket, _ error) {
 
 func (k *kernel) Connections() ([]sockdiag.Socket, error) { return k.List() }
 
+func (*kernel) ListenerAddrs() ([]netip.AddrPort, error) { return nil, nil }
+
 func (*kernel) AwaitingAccept() ([]sockdiag.AcceptQueue, error) { return nil, nil }
 
 func (k *kernel) Lookup(local, remote netip.AddrPort) (sockdiag.State, error) {

@@ -72,6 +72,12 @@ func (w *Worker) Pin() {
 // LastYield returns the agent's last request for a socket, if it has made any.
 func (w *Worker) LastYield() *wl.Yield { defer w.lock()(); return w.lastYield }
 
+// ReachBackends has the worker say whether it reaches any backend.
+func (w *Worker) ReachBackends(reaches bool) {
+	defer w.lock()()
+	w.link.tell(&wl.Message{Body: &wl.Message_Ready{Ready: &wl.Ready{ReachesBackend: &reaches}}}, wl.NoFD)
+}
+
 // Unlink ends the worker's link, as its crash would.
 func (w *Worker) Unlink() { defer w.lock()(); _ = w.link.Close() }
 

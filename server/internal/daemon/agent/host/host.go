@@ -163,6 +163,7 @@ type SocketTable interface {
 	// Unanswered is for any goroutine.
 	Unanswered() ([]sockdiag.Socket, error)
 	AwaitingAccept() ([]sockdiag.AcceptQueue, error)
+	ListenerAddrs() ([]netip.AddrPort, error)
 	Lookup(local, remote netip.AddrPort) (sockdiag.State, error)
 	Observe(local, remote netip.AddrPort) (_ sockdiag.State, undelivered uint32, _ error)
 	Pick(local, remote netip.AddrPort) (sockdiag.Victim, error)

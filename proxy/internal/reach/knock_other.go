@@ -1,0 +1,7 @@
+//go:build !linux
+
+package reach
+
+import "syscall"
+
+func holdLastAck(_, _ string, _ syscall.RawConn) error { return nil }
