@@ -129,6 +129,9 @@ func (f *drainFlags) forecast(ctx context.Context, c *admin.Client, name string)
 	if len(forecast.Targets) > 0 {
 		fmt.Printf("They could go to %s.\n", admin.Abridge(forecast.Targets))
 	}
+	for _, why := range forecast.PassedOver {
+		fmt.Printf("None would go to %s.\n", why)
+	}
 	for _, b := range forecast.Blockers {
 		fmt.Printf("blocker: %s\n remedy: %s\n", b.What, b.Remedy)
 	}

@@ -1153,6 +1153,7 @@ type DryRunReport struct {
 	Buckets       uint32                 `protobuf:"varint,2,opt,name=buckets,proto3" json:"buckets,omitempty"`
 	Targets       []string               `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
 	Blockers      []*Blocker             `protobuf:"bytes,4,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	PassedOver    []string               `protobuf:"bytes,5,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"` // why gateways that are serving would get nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1212,13 @@ func (x *DryRunReport) GetTargets() []string {
 func (x *DryRunReport) GetBlockers() []*Blocker {
 	if x != nil {
 		return x.Blockers
+	}
+	return nil
+}
+
+func (x *DryRunReport) GetPassedOver() []string {
+	if x != nil {
+		return x.PassedOver
 	}
 	return nil
 }
@@ -3607,12 +3615,14 @@ const file_relay_proto_rawDesc = "" +
 	"\x12since_first_try_ns\x18\a \x01(\x03R\x0fsinceFirstTryNs\x12\x1e\n" +
 	"\n" +
 	"unattended\x18\f \x01(\bR\n" +
-	"unattended\"\x96\x01\n" +
+	"unattended\"\xb7\x01\n" +
 	"\fDryRunReport\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\rR\abuckets\x12\x18\n" +
 	"\atargets\x18\x03 \x03(\tR\atargets\x120\n" +
-	"\bblockers\x18\x04 \x03(\v2\x14.relay.fleet.BlockerR\bblockers\"5\n" +
+	"\bblockers\x18\x04 \x03(\v2\x14.relay.fleet.BlockerR\bblockers\x12\x1f\n" +
+	"\vpassed_over\x18\x05 \x03(\tR\n" +
+	"passedOver\"5\n" +
 	"\aBlocker\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\"@\n" +

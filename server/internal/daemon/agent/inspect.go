@@ -16,7 +16,7 @@ import (
 
 func (s *server) DryRun(ctx context.Context, r *wire.DrainRequest) (*wire.DryRunReport, error) {
 	f := s.drainer.DryRun(ctx, r.To)
-	out := &wire.DryRunReport{Connections: uint32(f.Connections), Buckets: uint32(f.Buckets), Targets: f.Targets}
+	out := &wire.DryRunReport{Connections: uint32(f.Connections), Buckets: uint32(f.Buckets), Targets: f.Targets, PassedOver: f.PassedOver}
 	for _, b := range f.Blockers {
 		out.Blockers = append(out.Blockers, &wire.Blocker{What: b.What, Remedy: b.Remedy})
 	}

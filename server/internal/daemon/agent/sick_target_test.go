@@ -58,7 +58,7 @@ func TestADrainGivesASickGatewayNothing(t *testing.T) {
 			sick.strike(f, f.Gateways[1])
 
 			report, err := f.Admin().DryRun(t.Context(), "gw1", nil)
-			if check(t, err); len(report.Blockers) > 0 || !slices.Equal(report.Targets, []string{"gw3"}) {
+			if check(t, err); len(report.Blockers) > 0 || !slices.Equal(report.Targets, []string{"gw3"}) || !strings.Contains(fmt.Sprint(report.PassedOver), sick.named) {
 				t.Errorf("the dry run: %+v", report)
 			}
 			check(t, f.Admin().Drain(t.Context(), "gw1", 0, ignore))

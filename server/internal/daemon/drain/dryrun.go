@@ -20,6 +20,7 @@ const frontsPatience = 6 * time.Second
 type DryRunReport struct {
 	Connections, Buckets int
 	Targets              []string
+	PassedOver           []string // why other gateways would get nothing, if there are Targets
 	Blockers             []Blocker
 }
 
@@ -164,7 +165,7 @@ func (f *DryRunReport) checkConnections(inv Inventory) {
 
 func (f *DryRunReport) checkTargets(ctx context.Context, op *Operation, others []fleet.Gateway, inv handoff.Inventory) {
 	found := op.ask(ctx, others)
-	best, _ := op.record.Choose(found.targets)
+	best, rest := op.record.Choose(found.targets)
 	room, unfit, remedy := map[uint16]int{}, found.unfit, op.remedyForNowhere()
 	for _, t := range found.targets {
 		g := found.gateway(t)
@@ -191,6 +192,9 @@ func (f *DryRunReport) checkTargets(ctx context.Context, op *Operation, others [
 	} else if len(f.Targets) == 0 {
 		f.block(remedy, "%v", nowhere(append(unfit, found.notServing...)))
 		return
+	}
+	for _, why := range found.passedOver(rest) {
+		f.PassedOver = append(f.PassedOver, why.Text)
 	}
 	for _, port := range slices.Sorted(maps.Keys(inv.ByPort)) {
 		if spare, served := room[port]; !served {

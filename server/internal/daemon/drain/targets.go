@@ -59,10 +59,7 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 			op.partial[t.Peer] = about(found.gateway(t), t.Trouble)
 		}
 	}
-	for _, t := range rest {
-		found.unfit = append(found.unfit, about(found.gateway(t), t.Objection()))
-	}
-	if op.passOver(append(found.unfit, found.partial...)); len(best) > 0 {
+	if op.passOver(found.passedOver(rest)); len(best) > 0 {
 		return best, nil
 	} else if len(found.partial) > 0 {
 		return nil, unserved(found.partial)
@@ -135,6 +132,15 @@ func (op *Operation) sources(others []fleet.Gateway) []netip.Addr {
 		}
 	}
 	return sources
+}
+
+// passedOver says why each gateway that was asked gets nothing, given those targets that were not chosen.
+func (s survey) passedOver(rest []placement.Target) []reason.Reason {
+	reasons := slices.Clone(s.unfit)
+	for _, t := range rest {
+		reasons = append(reasons, about(s.gateway(t), t.Objection()))
+	}
+	return append(reasons, s.partial...)
 }
 
 func (s survey) gateway(t placement.Target) fleet.Gateway {

@@ -12,6 +12,7 @@ type DryRunReport struct {
 	Buckets     int       `json:"buckets"`
 	Targets     []string  `json:"targets"`
 	Blockers    []Blocker `json:"blockers"`
+	PassedOver  []string  `json:"passed_over,omitempty"` // why gateways that are serving would get nothing
 }
 
 // A Blocker is one reason why a drain would not finish.
@@ -27,7 +28,7 @@ func (c *Client) DryRun(ctx context.Context, name string, to []string) (DryRunRe
 		answer, err = agent.DryRun(ctx, &wire.DrainRequest{To: to})
 		return err
 	}, to...)
-	f := DryRunReport{int(answer.GetConnections()), int(answer.GetBuckets()), append([]string{}, answer.GetTargets()...), []Blocker{}}
+	f := DryRunReport{int(answer.GetConnections()), int(answer.GetBuckets()), append([]string{}, answer.GetTargets()...), []Blocker{}, answer.GetPassedOver()}
 	for _, b := range answer.GetBlockers() {
 		f.Blockers = append(f.Blockers, Blocker{b.What, b.Remedy})
 	}
