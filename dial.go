@@ -1,9 +1,7 @@
 package relay
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -22,7 +20,8 @@ import (
 // it arrives. It waits even if the client is parked, and the leg is not parked until its own Park.
 //
 // A leg leaves from one of the fleet's egress addresses, and the agent must allow the backend.
-// With no agent, no egress address or no free port, it leaves from the host's own address.
+// Dial waits while it could get such a leg later, and tries each of the backend's addresses.
+// Only with no agent, no egress address or no free port does it leave from the host's own address.
 // The client then cannot move until that leg has ended, and a drain says why.
 //
 // client may be wrapped in layers such as relaytls. A wrapper of your own needs
@@ -36,16 +35,11 @@ func Dial(ctx context.Context, client Conn, backend string) (Conn, error) {
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
 	}
-	for _, addr := range addrs {
-		leg, failure := base.Dial(ctx, addr)
-		if failure == nil {
-			return leg, nil
-		} else if errors.Is(failure, ErrMoving) {
-			return nil, failure
-		}
-		err = cmp.Or(err, failure)
+	leg, err := base.Dial(ctx, addrs)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	return leg, nil
 }
 
 // Legs returns the connections that [Dial] has made for client, here or before a

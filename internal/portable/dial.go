@@ -1,14 +1,26 @@
 package portable
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
 	"slices"
 )
 
-// Dial is relay.Dial, for one address.
-func (c *Conn) Dial(ctx context.Context, backend netip.AddrPort) (*Conn, error) {
+// Dial is relay.Dial, for a backend's addresses.
+func (c *Conn) Dial(ctx context.Context, backends []netip.AddrPort) (_ *Conn, first error) {
+	for _, backend := range backends {
+		leg, err := c.dial(ctx, backend)
+		if err == nil {
+			return leg, nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return nil, first
+}
+
+func (c *Conn) dial(ctx context.Context, backend netip.AddrPort) (*Conn, error) {
 	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", backend.String())
 	if err != nil {
 		return nil, err

@@ -40,20 +40,42 @@ type dial struct {
 	err     error
 }
 
-// Dial is relay.Dial, for one address.
-func (c *Conn) Dial(ctx context.Context, backend netip.AddrPort) (*Conn, error) {
+// Dial is relay.Dial, for a backend's addresses. It tries them all through the agent before any from the host.
+func (c *Conn) Dial(ctx context.Context, backends []netip.AddrPort) (_ *Conn, first error) {
 	_ = c.do("dial", func(*socket) { c.tried = true })
 	began := time.Now()
+	var fromHost []*dial
+	for _, backend := range backends {
+		leg, err := c.askAgent(ctx, backend, began)
+		var r refusal
+		switch refused := errors.As(err, &r); {
+		case err == nil || errors.Is(err, ErrMoving):
+			return leg, err
+		case refused && r.kind != workerlink.Dialed_FAILED:
+			fromHost = append(fromHost, &dial{client: c, backend: backend, fromHost: cmp.Or(r.reason, "the agent refused")})
+		case refused:
+			first = cmp.Or[error](first, &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(backend), Err: err})
+		default:
+			return nil, err
+		}
+	}
+	for _, d := range fromHost {
+		leg, err := d.throughHost(ctx)
+		if err == nil || errors.Is(err, ErrMoving) {
+			return leg, err
+		}
+		first = cmp.Or(first, err)
+	}
+	return nil, first
+}
+
+// askAgent asks for as long as it is told to ask again.
+func (c *Conn) askAgent(ctx context.Context, backend netip.AddrPort, began time.Time) (*Conn, error) {
 	for pause := minDialPause; ; pause = min(2*pause, maxDialPause) {
 		leg, err := (&dial{client: c, backend: backend}).throughAgent(ctx)
 		var r refusal
-		switch {
-		case !errors.As(err, &r):
+		if !errors.As(err, &r) || r.kind != workerlink.Dialed_MOVING || !r.passes && time.Since(began) >= c.moveWait() {
 			return leg, err
-		case r.kind == workerlink.Dialed_FAILED:
-			return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(backend), Err: err}
-		case r.kind != workerlink.Dialed_MOVING || time.Since(began) >= c.moveWait():
-			return (&dial{client: c, backend: backend, fromHost: cmp.Or(r.reason, "the agent refused")}).throughHost(ctx)
 		}
 		if _, err := (&dial{client: c}).await(ctx, pause, func() error { return r }); !errors.Is(err, r) {
 			return nil, err

@@ -26,6 +26,7 @@ type refusal struct {
 	kind   workerlink.Dialed_Refusal
 	reason string
 	errno  unix.Errno
+	passes bool // it ends by itself, with no move
 }
 
 func (r refusal) Error() string     { return r.reason }
@@ -37,7 +38,8 @@ var (
 	errSilentAgent = refusal{kind: workerlink.Dialed_NO_ADDRESS, reason: "the agent did not answer"}
 	errOldAgent    = refusal{kind: workerlink.Dialed_NO_ADDRESS, reason: "the agent was too old to dial"}
 	errStationary  = refusal{kind: workerlink.Dialed_NO_ADDRESS, reason: reasonStationary}
-	errLinking     = refusal{kind: workerlink.Dialed_MOVING, reason: "the agent had yet to answer"}
+	errLinking     = refusal{kind: workerlink.Dialed_MOVING, reason: "the agent had yet to answer", passes: true}
+	errCrowded     = refusal{kind: workerlink.Dialed_MOVING, reason: "its closed connections to backends had yet to end", passes: true}
 )
 
 // A dialer is what a listener knows of dials on its present link. The listener's lock guards it.
@@ -83,6 +85,8 @@ func (l *Listener) sendDial(d *dial) error {
 		return errLinking
 	case !l.dialer.able:
 		return errOldAgent
+	case s.group.isCrowded():
+		return errCrowded
 	}
 	l.dialer.lastRequest++
 	l.dialer.pending[l.dialer.lastRequest] = d
@@ -112,7 +116,7 @@ func (l *Listener) hearDialed(m *workerlink.Dialed, fd int) error {
 	l.mu.Unlock()
 	if m.GetLeg() == nil {
 		if d != nil {
-			d.finish(nil, refusal{m.GetRefusal(), m.GetReason(), unix.Errno(m.GetErrno())})
+			d.finish(nil, refusal{kind: m.GetRefusal(), reason: m.GetReason(), errno: unix.Errno(m.GetErrno())})
 		}
 		return nil
 	}

@@ -5,6 +5,8 @@ package worker
 import (
 	"net/netip"
 	"slices"
+
+	"github.com/tidewater/relay/internal/workerlink"
 )
 
 // A group is a client and its legs, which are its connections to backends (dial.go). They share
@@ -96,6 +98,11 @@ func (s *socket) isFromHost() bool { return s.fromHost }
 // steered returns the group as the agent knows it.
 func (g *group) steered() []*socket {
 	return slices.DeleteFunc(slices.Clone(g.members), (*socket).isFromHost)
+}
+
+// isCrowded reports whether g has no place for another leg until one that is closed has ended.
+func (g *group) isCrowded() bool {
+	return len(g.steered()) > workerlink.MaxLegs && slices.ContainsFunc(g.steered(), func(s *socket) bool { return s.closed })
 }
 
 // standsForGroup reports whether the agent hears of s by itself, and not as another's leg.

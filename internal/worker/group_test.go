@@ -58,10 +58,12 @@ func (d dialing) expectDial(request int) {
 }
 
 // grant answers a Dial with a leg, and returns the backend's end.
-func (d dialing) grant(request int) *net.TCPConn {
+func (d dialing) grant(request int) *net.TCPConn { return d.grantAs(request, 88) }
+
+func (d dialing) grantAs(request int, socket uint64) *net.TCPConn {
 	near := dial(d.t, d.backend.Addr().String())
 	defer near.Close()
-	m := d.parse("dialed{request:%d leg{socket:88 backend:%q egress:%q}}", request, near.RemoteAddr(), near.LocalAddr())
+	m := d.parse("dialed{request:%d leg{socket:%d backend:%q egress:%q}}", request, socket, near.RemoteAddr(), near.LocalAddr())
 	control(d.t, near, func(fd int) error { return d.link.Send(m, fd) })
 	return acceptLeg(d.t, d.backend)
 }

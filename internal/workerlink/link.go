@@ -19,6 +19,8 @@ const (
 	NoFD = -1
 	// MaxMessage is the size of the largest message, without its header.
 	MaxMessage = 32 << 20
+	// MaxLegs is how many legs a group may have.
+	MaxLegs = 15
 
 	headerSize = 4
 	// maxRights is how many descriptors the kernel passes in one call.

@@ -14,6 +14,7 @@ type group struct {
 	members
 	service netip.AddrPort // its client's
 	dials   int            // that are under way
+	queued  []*queuedDial  // that wait for room
 	line    line
 }
 

@@ -13,14 +13,14 @@ import (
 // Only a bucket's owner dials, since its ledger has every tuple of the bucket: those that are here, the
 // stragglers and the TIME_WAITs. A leg joins its group once it is established. Till then the group is not
 // lent, and if the bucket leaves they all stay as stragglers.
+//
+// A worker that is told that there is no address dials from the host, and its client can then never leave.
+// So a dial that could have a tuple later waits for it.
 
 const (
-	// maxTuples is how many one dial may try.
-	maxTuples = 4
 	// reuseAfter is how long a TIME_WAIT keeps its tuple from a dial that has no other.
 	reuseAfter = 3 * time.Second
-	// A client that is to move dials where it arrives, since one that has dialled from the host can never leave.
-	// It waits so long for a move that something prevents, and so long for one that is only slow.
+	// A dial waits so long for what something prevents, and so long for a move that is only slow.
 	maxBlockedWait, maxMoveWait = 10 * time.Second, time.Minute
 )
 
@@ -28,16 +28,23 @@ const (
 type dial struct {
 	Dial
 	entry *entry
-	tried int
+	tried int // tuples
 }
 
 func (d Dial) apply(n *Node) { n.connect(dial{Dial: d}) }
 
 func (n *Node) connect(d dial) {
+	why := n.placeDialer(d.Dial)
 	e := n.sockets[d.Socket]
-	why := n.checkDial(e, d.Dial)
 	if !why.Given() {
-		d.entry, why = n.takeTuple(e.bucket, d.Backend)
+		why = n.checkDial(e, d.Dial)
+	}
+	if !why.Given() && !n.hasRoomToDial(d.Backend) {
+		n.queueDial(d, e.group)
+		return
+	}
+	if !why.Given() {
+		d.entry, why = n.takeTuple(e, d.Backend)
 	}
 	if why.Given() {
 		n.do(Dialed{Dial: d.Dial, Refused: why})
@@ -49,26 +56,46 @@ func (n *Node) connect(d dial) {
 	e.group.dials++
 	d.tried++
 	n.dials[id] = d
+	n.dialQueues.count(d.Backend, +1)
 	n.do(Connect{ID: id, Dial: d.Dial, Flow: d.entry.flow, Unsure: e.bucket.route.Quiet || n.liveness.Unsure})
 }
 
+// placeDialer is for a client whose report has no place. If another socket has its tuple's, one of the two has ended,
+// and may stay open for an hour. The one that dials takes the place, and the other waits for it instead.
+func (n *Node) placeDialer(d Dial) reason.Reason {
+	own := find(n.unplaced, reports(Loan{Worker: d.Worker, Socket: d.Socket}))
+	if own == nil || n.egress == nil || n.worker(d.Worker) == nil {
+		return reason.Reason{}
+	}
+	const why = "the connection has yet to take its place"
+	other := n.bucketOf(own.Flow).entry(own.Flow)
+	if own.ousted || n.sockets[d.Socket] != nil || other == nil || other.state != served || other.unforwarded {
+		return own.line.wait(n.now, true, why)
+	}
+	if other.lent || other.group.dials > 0 {
+		return own.line.wait(n.now, false, why)
+	}
+	n.unplace(other, false)
+	if !n.place(n.worker(d.Worker), own.Opened) {
+		return own.line.wait(n.now, true, why)
+	}
+	n.unplaced = remove(n.unplaced, own)
+	return reason.Reason{}
+}
+
 func (n *Node) checkDial(e *entry, d Dial) reason.Reason {
-	switch unplaced := find(n.unplaced, reports(Loan{Worker: d.Worker, Socket: d.Socket})); {
-	case n.egress != nil && unplaced != nil:
-		return unplaced.line.wait(n.now, true, "the connection has yet to take its place")
+	switch {
 	case n.egress == nil || e == nil || e.worker.id != d.Worker:
 		return reason.NoAddress.Because("no egress address is steered with this connection")
 	case e.lent || !e.bucket.owned():
-		return e.group.line.wait(n.now, n.isBlocked(e), "the connection is moving")
-	case len(e.group.members)+e.group.dials > MaxLegs:
-		return reason.Overload.Becausef("a client may have only %d connections to backends", MaxLegs)
-	case len(n.dials) > n.maxLoans/2 || n.spareLoans() <= 0: // a backend that is down must leave some for a drain
-		return reason.Overload.Because("the agent is out of descriptors")
+		return e.group.line.wait(n.now, n.isRefused(e), "the connection is moving")
+	case len(e.group.members)+e.group.dials+len(e.group.queued) > MaxLegs:
+		return reason.NoAddress.Becausef("a client may have only %d connections to backends", MaxLegs)
 	}
 	return reason.Reason{}
 }
 
-// A line is the wait of a client that keeps asking for a leg, and has yet to move.
+// A line is the wait of a client that keeps asking for a leg.
 type line struct{ lapsesAt, endsAt, blockedSince time.Duration }
 
 func (l *line) wait(now time.Duration, blocked bool, why string) reason.Reason {
@@ -84,21 +111,21 @@ func (l *line) wait(now time.Duration, blocked bool, why string) reason.Reason {
 	return reason.Moving.Because(why)
 }
 
-// isBlocked reports whether the owner of e's bucket is silent, or has just done more than miss a deadline.
-func (n *Node) isBlocked(e *entry) bool {
-	b := e.bucket
+// isRefused reports whether a move of e has just done more than miss a deadline.
+func (n *Node) isRefused(e *entry) bool {
 	refused := slices.Contains([]reason.Code{reason.NoWorker, reason.NotOptedIn, reason.Overload, reason.ConnectionsRefused}, e.stays.Code)
-	return n.now > b.heardUntil || refused && n.now <= b.refusals.last+refusalMemory
+	return refused && n.now <= e.bucket.refusals.last+refusalMemory
 }
 
 // takeTuple goes round the rows, for the backend may have a TIME_WAIT on the last that was used.
-func (n *Node) takeTuple(b *bucket, backend netip.AddrPort) (*entry, reason.Reason) {
+func (n *Node) takeTuple(client *entry, backend netip.AddrPort) (*entry, reason.Reason) {
+	b := client.bucket
 	rows := n.egress.Rows(backend.Addr())
 	if b.lastRow == 0 {
 		b.lastRow = uint64(n.lastID) // so that a successor seldom begins where an unheard owner did
 	}
 	var best steering.Flow
-	least := timeWait - reuseAfter
+	least, allOpen := timeWait-reuseAfter, true
 	for range rows {
 		b.lastRow++
 		f := n.egress.Leg(b.id, backend, int(b.lastRow%uint64(rows)))
@@ -108,9 +135,15 @@ func (n *Node) takeTuple(b *bucket, backend netip.AddrPort) (*entry, reason.Reas
 		if least == 0 {
 			break
 		}
+		e := b.entry(f)
+		allOpen = allOpen && e != nil && (e.state == served || e.state == away)
 	}
 	if !best.Client.IsValid() {
-		return nil, reason.NoAddress.Becausef("no egress address has a free port for %v", backend)
+		full := reason.NoAddress.Becausef("no egress address has a free port for %v", backend)
+		if allOpen {
+			return nil, full
+		}
+		return nil, client.group.line.wait(n.now, true, full.Text) // for a dial to fail, or a TIME_WAIT to age
 	}
 	if old := b.entry(best); old != nil {
 		n.do(Destroy{[]steering.Flow{best}})
@@ -141,6 +174,8 @@ func (c Connected) apply(n *Node) {
 		return
 	}
 	delete(n.dials, c.ID)
+	n.dialQueues.count(d.Backend, -1)
+	defer n.advanceDials()
 	e, why := d.entry, c.Failed
 	switch {
 	case e.state != dialing:
@@ -153,12 +188,12 @@ func (c Connected) apply(n *Node) {
 		n.become(e, unattended)
 		e.passing = n.now + closingFor
 	}
-	if c.Taken && why.Given() && d.tried < maxTuples {
+	if c.Taken && why.Given() && d.tried < n.egress.Rows(d.Backend.Addr()) {
 		n.connect(d)
 		return
 	}
 	if c.Taken {
-		why = reason.NoAddress.Becausef("the egress ports that were tried for %v are in use", d.Backend)
+		why = reason.NoAddress.Becausef("%v has every egress port in use", d.Backend)
 	}
 	n.do(Dialed{Dial: d.Dial, ID: c.ID, Refused: cmp.Or(why, reason.Closed.Because("its client was closed"))})
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAStragglersDialWaitsLongerForAMoveThatIsOnlySlow(t *testing.T) {
-	for owner, want := range map[string]time.Duration{"slow": time.Minute, "silent": 10 * time.Second, "refusing": 10 * time.Second} {
+	for owner, want := range map[string]time.Duration{"slow": time.Minute, "silent": time.Minute, "refusing": 10 * time.Second} {
 		n, b := dialer(3)
 		leave(t, n, b)
 		const began = time.Hour

@@ -23,6 +23,7 @@ type loan struct {
 func (n *Node) borrow(id ID, e *entry, urgency Urgency) *loan {
 	l := &loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report(), wildcard: e.kind().wildcard}
 	l.setLent(true)
+	n.withdrawDials(e.group)
 	n.do(Yield{Loan: l.Loan, Flow: e.flow, Urgency: urgency, Legs: l.report.Legs})
 	return l
 }

@@ -90,13 +90,13 @@ func TestOnlyABucketsOwnerDials(t *testing.T) {
 // Told that there is no address, it would dial from the host, and its client could never move.
 func TestAClientWhoseReportHasNoPlaceYetIsToldToDialAgain(t *testing.T) {
 	n, _ := dialer(3)
+	earlier := only[Connect](t, n.Step(0, aDial))
 	n.Step(0, Opened{Worker: 1, Socket: 2, Flow: theFlow})
 	next := Dial{Worker: 1, Socket: 2, Backend: backend}
 	if d := only[Dialed](t, n.Step(0, next)); d.Refused.Code != reason.Moving {
 		t.Fatalf("it was told %+v", d)
 	}
-	n.Step(0, Closed{1, 1})
-	n.Step(0, Tick{})
+	n.Step(0, Connected{ID: earlier.ID, Failed: reason.Timeout.Because("it is silent")})
 	only[Connect](t, n.Step(0, next))
 }
 
@@ -160,34 +160,11 @@ func TestADialTakesAFreeTupleOrElseTheOldestTimeWait(t *testing.T) {
 			t.Fatalf("want row %d: %+v", row, actions)
 		}
 	}
-	if d := only[Dialed](t, n.Step(reuseAfter, aDial)); d.Refused.Code != reason.NoAddress {
-		t.Errorf("with no tuple left: %+v", d)
+	if d := only[Dialed](t, n.Step(reuseAfter, aDial)); d.Refused.Code != reason.Moving {
+		t.Errorf("with only a young TIME_WAIT left: %+v", d)
 	}
-}
-
-func TestADialTriesOnlyAFewTuples(t *testing.T) {
-	n, _ := dialer(100)
-	actions, tried := n.Step(0, aDial), []steering.Flow{}
-	for range maxTuples {
-		c := only[Connect](t, actions)
-		tried = appendNew(tried, c.Flow)
-		actions = n.Step(0, Connected{ID: c.ID, Failed: reason.Socket.Because("in use"), Taken: true})
-	}
-	if d := only[Dialed](t, actions); len(tried) != maxTuples || d.Refused.Code != reason.NoAddress {
-		t.Errorf("after %v: %+v", tried, d)
-	}
-}
-
-func TestDialsAreBounded(t *testing.T) {
-	for descriptors, most := range map[int]int{maxLoans: MaxLegs, 8: 5} {
-		n, _ := dialer(100)
-		n.maxLoans = descriptors
-		for range most {
-			only[Connect](t, n.Step(0, aDial))
-		}
-		if d := only[Dialed](t, n.Step(0, aDial)); d.Refused.Code != reason.Overload {
-			t.Errorf("with %d descriptors: %+v", descriptors, d)
-		}
+	if c := only[Connect](t, n.Step(2*reuseAfter, aDial)); c.Flow != legIn(4) {
+		t.Errorf("once that has aged: %+v", c)
 	}
 }
 

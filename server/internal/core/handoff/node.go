@@ -71,6 +71,7 @@ type Node struct {
 	sources       []*source
 	targets       []*target
 	dials         map[ID]dial
+	dialQueues    dialQueues
 	transfers     []*transfer
 	slotInUse     [steering.Slots]bool
 	lastSlot      steering.Slot
@@ -113,7 +114,7 @@ func (n *Node) TickInterval() time.Duration {
 // AtRest reports that no deadline is running, so that Ticks may come less often.
 func (n *Node) AtRest() bool {
 	waiting := len(n.transfers) + len(n.unplaced) + len(n.watched) + len(n.split) + len(n.inheriting) + len(n.giving.buckets) + len(n.ended) + n.openings
-	return waiting == 0 && !n.admission.Draining && n.TickInterval() == sweepInterval
+	return waiting+len(n.dialQueues.queues) == 0 && !n.admission.Draining && n.TickInterval() == sweepInterval
 }
 
 func (e Tick) apply(n *Node) {
@@ -131,6 +132,7 @@ func (e Tick) apply(n *Node) {
 		t.tick()
 	}
 	n.placeReports()
+	n.advanceDials()
 	n.settleSuspended()
 	n.tendMemories()
 	n.tendDeliveries()

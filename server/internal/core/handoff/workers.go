@@ -289,12 +289,14 @@ func (n *Node) mayKeepUnplaced(w *worker) bool {
 }
 
 // keepUnplaced is for a socket that is about to lose its place, which its whole group then does. Its worker may still have bytes to read.
-func (n *Node) keepUnplaced(e *entry) {
+func (n *Node) keepUnplaced(e *entry) { n.unplace(e, true) }
+
+func (n *Node) unplace(e *entry, ousted bool) {
 	if e.state != served {
 		return
 	}
 	if n.mayKeepUnplaced(e.worker) {
-		n.unplaced = append(n.unplaced, &unplacedReport{Opened: e.group.report(), usage: e.worker.usage, ousted: true})
+		n.unplaced = append(n.unplaced, &unplacedReport{Opened: e.group.report(), usage: e.worker.usage, ousted: ousted})
 	}
 	for _, m := range e.group.members {
 		n.become(m, unattended)

@@ -92,9 +92,9 @@ func (l *loop) dialed(a handoff.Dialed) {
 	switch a.Refused.Code {
 	case reason.None:
 		answer.Leg, sent = legMessage(a.Leg.Socket, a.Leg.Flow), made.fd
-	case reason.Moving:
+	case reason.Moving, reason.Overload:
 		answer.Refusal = workerlink.Dialed_MOVING
-	case reason.NoAddress, reason.Overload: // Relay's own limits must not stop traffic
+	case reason.NoAddress:
 		answer.Refusal = workerlink.Dialed_NO_ADDRESS
 	default:
 		answer.Errno = uint32(errnoOf(a.Refused))

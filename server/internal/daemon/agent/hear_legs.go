@@ -14,6 +14,9 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
+// The core does not import the worker protocol, so this compiles only if they agree.
+var _ [handoff.MaxLegs]struct{} = [workerlink.MaxLegs]struct{}{}
+
 func (s *reader) hearDial(w *worker, d *workerlink.Dial) error {
 	backend, err := parseBackend(d.Backend)
 	if err != nil {
