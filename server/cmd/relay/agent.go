@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/daemon/agent"
+	"github.com/tidewater/relay/server/internal/daemon/agent/egress"
 	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 )
@@ -22,7 +23,7 @@ func newAgentCommand() *cobra.Command {
 	resetRate := failover.DefaultResetRate
 	var openPorts []uint16
 	var workers agent.WorkerPolicy
-	var backends agent.Backends
+	var backends egress.Backends
 	cmd := &cobra.Command{
 		Use:   "agent",
 		Short: "Run a gateway's daemon",

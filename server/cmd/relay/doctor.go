@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater/relay/server/internal/daemon/agent"
+	"github.com/tidewater/relay/server/internal/daemon/agent/egress"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 	"github.com/tidewater/relay/server/internal/ops/doctor"
 )
@@ -16,7 +16,7 @@ func newDoctorCommand() *cobra.Command {
 	var fleet fleetFlags
 	var config doctor.Config
 	var asJSON bool
-	var backends agent.Backends
+	var backends egress.Backends
 	cmd := &cobra.Command{
 		Use:   "doctor [gateway|front|operator]",
 		Short: "Check that this host can play its part, and say how to fix it",

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
-	"github.com/tidewater/relay/server/internal/daemon/agent"
+	"github.com/tidewater/relay/server/internal/daemon/agent/egress"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 )
@@ -72,11 +72,11 @@ func addPrefixes(to *[]netip.Prefix, list string) error {
 }
 
 // No backend is allowed by default, since backends trust the egress addresses. Name those of your edge. See journal/decisions/egress-addresses.md.
-func registerBackends(cmd *cobra.Command, backends *agent.Backends) {
+func registerBackends(cmd *cobra.Command, backends *egress.Backends) {
 	const usage = "what workers may dial from the egress addresses, as `[USER@]ADDRESS[/BITS][:PORT]`; repeat it for each"
 	cmd.Flags().Func("allow-backend", usage, func(list string) error {
 		for _, text := range splitList(list) {
-			backend, err := agent.ParseBackend(text)
+			backend, err := egress.ParseBackend(text)
 			if err != nil {
 				return err
 			}

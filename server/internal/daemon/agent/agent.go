@@ -43,6 +43,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/egress"
 	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/daemon/agent/linux"
 	"github.com/tidewater/relay/server/internal/daemon/agent/member"
@@ -64,7 +65,7 @@ type Config struct {
 	StateDir  string   // outlasts a boot
 	OpenPorts []uint16 // at the VIPs, besides the workers'
 	Workers   WorkerPolicy
-	Backends  Backends
+	Backends  egress.Backends
 	MTU       int // as in [datapath.Config]
 	Identity  *pki.Identity
 	Store     *store.Store
@@ -158,11 +159,12 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	defer routes.Close()
 	kept := recallKeptPorts(c, h.Unprivileged)
 	defer waitBriefly(&kept.saving)
+	legs := egress.Dialer{Layout: layout, Host: h.Egress, Allowed: c.Backends, IsOwn: own.has, Fleet: func() fleet.Members { return memory.Read().Members }}
 	loop := &loop{
 		self: self, layout: layout, gate: routes, lease: h.Gate, table: h.Table, ops: ops, ports: h.Gate, notes: h.Gate, listedPorts: c.OpenPorts,
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
-		destroyer: destroyer, searcher: newSearcher(layout, h.Egress),
-		dialer:    dialer{egress: h.Egress, allowed: c.Backends, made: map[handoff.ID]*socket{}},
+		destroyer: destroyer, searcher: egress.NewSearcher(layout, h.Egress, legs.Fleet),
+		dialer:    dialer{Dialer: legs, made: map[handoff.ID]*socket{}},
 		sender:    newSender(peers, outgoing, mail, counters),
 		admission: admission.current, publish: members.Wake, rerouted: load.NoteReroute,
 		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, kept: kept, log: c.Log, loss: memo.Loss,
@@ -202,7 +204,7 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	group.Go(func() error { return workers.run(ctx, h.Workers) })
 	group.Go(func() error { return serveFleet(ctx, h.Fleet, c.Identity, server, balancing, orders) })
 	for _, run := range append(publisher.Jobs(h, resetter),
-		h.Keep, loop.searcher.run, own.follow, load.Run, balancing.Run, neighbour.Run,
+		h.Keep, loop.searcher.Run, own.follow, load.Run, balancing.Run, neighbour.Run,
 		func(ctx context.Context) { spareFromLapses(ctx, h, layout, c.Log) },
 		func(ctx context.Context) { drainer.Lend(ctx, self, memory) },
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/daemon/agent/egress"
 	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
@@ -25,7 +26,7 @@ type loop struct {
 	lease     host.Lease
 	table     host.SocketTable
 	destroyer *destroyer
-	searcher  *searcher
+	searcher  *egress.Searcher
 	dialer    dialer
 	ops       socketOps
 	sender    *sender
@@ -148,7 +149,7 @@ func (l *loop) settle() {
 	for i := 0; i < len(l.queued) && l.failure == nil; i++ {
 		l.performAll(l.node.Step(now(), l.queued[i]))
 		if o, ok := l.queued[i].(handoff.Opened); ok {
-			l.searcher.noteLegs(o.Legs...)
+			l.searcher.NoteLegs(o.Legs...)
 			l.witnesses.note(o.Flow, !l.gate.LacksSACK(o.Flow))
 		}
 	}

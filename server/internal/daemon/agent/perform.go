@@ -17,7 +17,7 @@ func (l *loop) perform(action handoff.Action) error {
 		l.gate.SetPhase(a.Slot, a.Phase)
 	case handoff.SetBucket:
 		l.noteCommit(a)
-		l.planSearch(a)
+		l.searcher.Plan(a, l.gate.Bucket(a.Bucket))
 		l.gate.SetBucket(a.Bucket, a.Route)
 		l.rerouted()
 	case handoff.SetFlow:
@@ -80,7 +80,7 @@ func (l *loop) perform(action handoff.Action) error {
 	case handoff.Restore:
 		l.restore(a)
 	case handoff.Adopt:
-		l.searcher.noteLegs(a.Legs...)
+		l.searcher.NoteLegs(a.Legs...)
 		l.adopt(a)
 	case handoff.Resume:
 		return l.resume(a)

@@ -25,12 +25,12 @@ func (s *workerServer) answerCheck(w *worker, check *workerlink.Check) error {
 	}
 	w.user = s.ops.users.withID(w.uid).name
 	answer := call(s.mail, func(l *loop) *workerlink.Checked {
-		allowed, answer := l.dialer.allowed, &workerlink.Checked{}
+		dialer, answer := l.dialer.Dialer, &workerlink.Checked{}
 		if check.AnyUser && w.uid == root {
-			allowed = allowed.forAnyUser()
+			dialer.Allowed = dialer.Allowed.ForAnyUser()
 		}
 		for i, backend := range backends {
-			if l.hasEgressTo(backend.Addr()) && !allowed.allow(w, backend) {
+			if dialer.Forbids(w.forEgress(), backend) {
 				answer.Forbidden = append(answer.Forbidden, check.Backends[i])
 			}
 		}
@@ -40,9 +40,4 @@ func (s *workerServer) answerCheck(w *worker, check *workerlink.Check) error {
 		w.send(&workerlink.Message{Body: &workerlink.Message_Checked{Checked: answer}}, workerlink.NoFD)
 	}
 	return nil
-}
-
-// hasEgressTo is false for a backend that is dialled from the host, which needs no permission.
-func (l *loop) hasEgressTo(addr netip.Addr) bool {
-	return l.layout.Rows(addr) > 0 && !l.isOnGateway(addr)
 }

@@ -1,4 +1,4 @@
-package agent
+package egress
 
 import (
 	"context"
@@ -21,27 +21,29 @@ const (
 	maxSearchedBackends = 4096
 )
 
-// A searcher tells backends of the legs that a dead gateway has left them. An idle one would
+// A Searcher tells backends of the legs that a dead gateway has left them. An idle one would
 // otherwise stay open for good. Nobody knows their tuples, but a bucket has only so many, so it tries them all.
 // A backend answers for one that it has, and that draws a reset like any other packet for a dead connection.
-type searcher struct {
+type Searcher struct {
 	layout steering.Layout
 	egress host.Egress
+	fleet  Fleet
 	wake   chan struct{}
 
-	inherited map[steering.Bucket]bool // and still quiet. Only the loop uses it
+	inherited map[steering.Bucket]bool // and still quiet. Only Plan uses it
 
 	mu       sync.Mutex
 	backends map[netip.AddrPort]bool // this gateway's own, which are presumably the dead one's too
 	due      []steering.Bucket
 }
 
-func newSearcher(layout steering.Layout, egress host.Egress) *searcher {
-	return &searcher{layout: layout, egress: egress, wake: make(chan struct{}, 1), inherited: map[steering.Bucket]bool{}, backends: map[netip.AddrPort]bool{}}
+// NewSearcher returns one that knows of no backend yet.
+func NewSearcher(layout steering.Layout, egress host.Egress, fleet Fleet) *Searcher {
+	return &Searcher{layout: layout, egress: egress, fleet: fleet, wake: make(chan struct{}, 1), inherited: map[steering.Bucket]bool{}, backends: map[netip.AddrPort]bool{}}
 }
 
-// noteLegs learns the backends.
-func (s *searcher) noteLegs(legs ...handoff.Leg) {
+// NoteLegs learns the backends.
+func (s *Searcher) NoteLegs(legs ...handoff.Leg) {
 	for _, leg := range legs {
 		s.mu.Lock()
 		if len(s.backends) == maxSearchedBackends {
@@ -52,13 +54,12 @@ func (s *searcher) noteLegs(legs ...handoff.Leg) {
 	}
 }
 
-// planSearch comes before a bucket's route changes. A bucket that came by no handoff is searched once it is not quiet.
-func (l *loop) planSearch(a handoff.SetBucket) {
-	if len(l.layout.Egress) == 0 || a.Route.Kind != steering.Local {
+// Plan comes before a bucket's route changes from was. A bucket that came by no handoff is searched once it is not quiet.
+func (s *Searcher) Plan(a handoff.SetBucket, was steering.Route) {
+	if len(s.layout.Egress) == 0 || a.Route.Kind != steering.Local {
 		return
 	}
-	s, was := l.searcher, l.gate.Bucket(a.Bucket)
-	if was.Kind != steering.Local && was.Kind != steering.InHandoff || was.Quiet && l.isDown(was.Peer) {
+	if was.Kind != steering.Local && was.Kind != steering.InHandoff || was.Quiet && s.isDown(was.Peer) {
 		s.inherited[a.Bucket] = true
 	}
 	if s.inherited[a.Bucket] && !a.Route.Quiet {
@@ -74,12 +75,13 @@ func (l *loop) planSearch(a handoff.SetBucket) {
 }
 
 // isDown tells of a quiet bucket that another agent inherited.
-func (l *loop) isDown(holder netip.Addr) bool {
-	g, found := l.memory.Read().Members.At(holder)
+func (s *Searcher) isDown(holder netip.Addr) bool {
+	g, found := s.fleet().At(holder)
 	return found && g.Down()
 }
 
-func (s *searcher) run(ctx context.Context) {
+// Run searches until ctx ends.
+func (s *Searcher) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -97,7 +99,7 @@ func (s *searcher) run(ctx context.Context) {
 	}
 }
 
-func (s *searcher) search(ctx context.Context, buckets []steering.Bucket, backends []netip.AddrPort) {
+func (s *Searcher) search(ctx context.Context, buckets []steering.Bucket, backends []netip.AddrPort) {
 	for row := 0; len(buckets) > 0 && len(backends) > 0 && pauseSearch(ctx); row++ {
 		backends = slices.DeleteFunc(backends, func(b netip.AddrPort) bool { return row >= s.layout.Rows(b.Addr()) })
 		for i := range len(buckets) * len(backends) {

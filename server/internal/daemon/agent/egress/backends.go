@@ -1,4 +1,4 @@
-package agent
+package egress
 
 import (
 	"fmt"
@@ -38,14 +38,15 @@ func ParseBackend(text string) (b Backend, err error) {
 	return b, nil
 }
 
-func (all Backends) allow(w *worker, to netip.AddrPort) bool {
+func (all Backends) allow(w Worker, to netip.AddrPort) bool {
 	return slices.ContainsFunc(all, func(b Backend) bool {
 		return b.Prefix.Contains(to.Addr()) && (b.Port == 0 || b.Port == to.Port()) &&
-			(b.User == "" || b.User == w.user || b.User == strconv.Itoa(int(w.uid)))
+			(b.User == "" || b.User == w.User || b.User == strconv.Itoa(int(w.UID)))
 	})
 }
 
-func (all Backends) forAnyUser() Backends {
+// ForAnyUser returns a copy that names no user.
+func (all Backends) ForAnyUser() Backends {
 	all = slices.Clone(all)
 	for i := range all {
 		all[i].User = ""

@@ -1,4 +1,4 @@
-package agent
+package egress
 
 import (
 	"maps"
@@ -7,10 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/agent/host"
-	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 type searched struct {
@@ -20,27 +20,21 @@ type searched struct {
 
 func (s searched) Search(f steering.Flow) error { s.flows[f]++; return nil }
 
-type bucketRoutes struct {
-	host.Routes
-	routes map[steering.Bucket]steering.Route
-}
-
-func (r bucketRoutes) Bucket(b steering.Bucket) steering.Route { return r.routes[b] }
-
 func TestOnlyAnInheritedBucketIsSearchedAndOnlyOnceItIsNotQuiet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		layout := steering.Layout{Buckets: 1024, Egress: []netip.Prefix{netip.MustParsePrefix("10.9.0.1/32")}}
 		backend := netip.MustParseAddrPort("10.0.1.5:5432")
-		egress, gate := searched{flows: map[steering.Flow]int{}}, bucketRoutes{routes: map[steering.Bucket]steering.Route{}}
-		l := &loop{layout: layout, gate: gate, memory: &member.Memory{}, searcher: newSearcher(layout, egress)}
-		l.searcher.noteLegs(handoff.Leg{Flow: layout.Leg(0, backend, 0)})
-		go l.searcher.run(t.Context())
+		egress := searched{flows: map[steering.Flow]int{}}
+		s := NewSearcher(layout, egress, func() fleet.Members { return fleet.Members{} })
+		s.NoteLegs(handoff.Leg{Flow: layout.Leg(0, backend, 0)})
+		go s.Run(t.Context())
 
 		local, quiet, moving := steering.Route{Kind: steering.Local}, steering.Route{Kind: steering.Local, Quiet: true}, steering.Route{Kind: steering.InHandoff}
 		for b, routes := range map[steering.Bucket][]steering.Route{1: {quiet, local, local}, 2: {local}, 3: {quiet}, 4: {moving, quiet, local}} {
+			var was steering.Route
 			for _, route := range routes {
-				l.planSearch(handoff.SetBucket{Bucket: b, Route: route})
-				gate.routes[b] = route
+				s.Plan(handoff.SetBucket{Bucket: b, Route: route}, was)
+				was = route
 			}
 		}
 		time.Sleep(time.Minute)

@@ -1,21 +1,16 @@
-package agent
+package egress
 
 import (
 	"net/netip"
 	"testing"
 
-	"github.com/vishvananda/netlink"
-
-	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
-	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
-	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 )
 
 func TestAWorkerMayDialOnlyWhatIsAllowed(t *testing.T) {
-	app := &worker{user: "app", uid: 900}
+	app := Worker{User: "app", UID: 900}
 	for _, c := range []struct {
 		rule, backend string
 		want          bool
@@ -46,18 +41,15 @@ func TestAWorkerMayDialOnlyWhatIsAllowed(t *testing.T) {
 // NoAddress lets the library dial from the host, which a backend that is not allowed must not.
 func TestTheAgentRefusesADialWithoutSendingAnything(t *testing.T) {
 	gateway := fleet.Gateway{Peer: steering.Peer{Addr: netip.MustParseAddr("10.0.1.2")}}
-	l := &loop{
-		layout:  steering.Layout{Buckets: 1024, Egress: []netip.Prefix{netip.MustParsePrefix("10.0.1.9/32")}},
-		dialer:  dialer{allowed: Backends{{Prefix: netip.MustParsePrefix("10.0.1.0/24")}}},
-		own:     newOwnAddrs(func() ([]netlink.Addr, error) { return nil, nil }),
-		workers: map[handoff.WorkerID]*worker{1: {}},
-		memory:  member.Remembering(member.Memo{Memory: store.Memory{Members: fleet.Members{Gateways: []fleet.Gateway{gateway}}}}),
+	d := Dialer{
+		Layout:  steering.Layout{Buckets: 1024, Egress: []netip.Prefix{netip.MustParsePrefix("10.0.1.9/32")}},
+		Allowed: Backends{{Prefix: netip.MustParsePrefix("10.0.1.0/24")}},
+		IsOwn:   func(netip.Addr) bool { return false },
+		Fleet:   func() fleet.Members { return fleet.Members{Gateways: []fleet.Gateway{gateway}} },
 	}
 	for backend, want := range map[string]reason.Code{"10.0.2.5:80": reason.Other, "10.0.1.2:80": reason.NoAddress, "10.0.1.9:80": reason.NoAddress} {
-		l.queued = nil
-		l.connect(handoff.Connect{Dial: handoff.Dial{Worker: 1}, Flow: l.layout.Leg(0, netip.MustParseAddrPort(backend), 0)})
-		if len(l.queued) != 1 || l.queued[0].(handoff.Connected).Failed.Code != want {
-			t.Errorf("a dial to %s is answered with %v, want %v", backend, l.queued, want)
+		if _, err := d.Connect(t.Context(), Worker{}, d.Layout.Leg(0, netip.MustParseAddrPort(backend), 0)); reason.Of(err) != want {
+			t.Errorf("a dial to %s is answered with %v, want %v", backend, err, want)
 		}
 	}
 }
