@@ -172,3 +172,13 @@ func TestAHalfCloseIsNotAnsweredCleanlyIfTheLogStaysAway(t *testing.T) {
 	w.check(conn.CloseWrite())
 	w.expectBytes(conn, "\x88\x23\x03\xf3the message log cannot be reached")
 }
+
+func TestAHalfClosedClientThatLeavesIsOwedNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	_, conn := w.fallBehind(40)
+	w.check(conn.CloseWrite())
+	w.expectHeard("DISCONNECT  ada")
+	w.check(conn.Close())
+	w.eventually(func() bool { return w.proxies[0].Sockets() == 0 })
+}
