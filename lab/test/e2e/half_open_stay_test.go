@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -40,4 +41,22 @@ func TestADrainThatMayEvictGivesUpAnOpenPortsHandshake(t *testing.T) {
 	if left := f.run("gw1", "", "ss", "-Htn", "state", "syn-recv", "sport", "=", fmt.Sprint(":", appPort)); left != "" {
 		t.Errorf("gw1 still has %s", left)
 	}
+}
+
+// A SYN cookie has no socket, so only the gate's note says that this client exists.
+func TestADrainWaitsForAnOpenPortsCookieOrCountsIt(t *testing.T) {
+	f := startOnOne(t, appPort)
+	f.setCookies("2")
+	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	f.run("client1", strings.ReplaceAll(dropFinalAcks, "7000", fmt.Sprint(appPort)), "nft", "-f", "-")
+	f.dialApp(0, net.Dialer{KeepAlive: -1})
+	f.MustRelay("drain", "gw1", "--detach")
+	time.Sleep(pastTCPGrace)
+	if g := f.gateway("gw1"); g.State != "draining" || !strings.Contains(g.Trouble, "--evict") {
+		t.Fatalf("a drain with no limit must wait, and say what bounds that: %+v", g)
+	}
+	if p := f.operate("drain", "gw1", "--evict", "1"); p.Handshakes != 1 {
+		t.Errorf("%+v", p)
+	}
+	check(t, ln.Close())
 }
