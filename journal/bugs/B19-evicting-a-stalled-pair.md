@@ -18,3 +18,10 @@ The first call resets the client, as before. If the pair is still there at the e
 So a backend that is reading still gets what the edge had acknowledged. A pair is counted once, and the second call does not use up the rate.
 
 Only a worker that says `pairs` is told. Another program that dials for itself learns of the client's reset when it reads, and decides what becomes of its legs.
+
+## What is left
+
+An ended pair whose client has connected again from the same port is not evicted, and holds a drain for as long as its backend does not read (L35c).
+[A patch](../patches/B19-a-pair-without-a-place.patch) evicted pairs that have no place in the ledger, and its own test showed that to be the wrong guess.
+Once the new pair has moved, the old one takes the place back, and the target refuses it for the tuple. The evictor ends nothing that a target refuses.
+A fix must tell that refusal, which lasts, from those that pass.

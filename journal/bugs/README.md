@@ -30,6 +30,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [B11: a ticket resumed under another server name](B11-a-ticket-has-a-name.md)
 - [B12: a changed `backend-ca` was not read](B12-every-file-is-followed.md)
 - [B13: a leg that was routed by another link could pass the fence](B13-a-leg-by-another-link.md)
+- [B14 to B18: legs left from the host though a tuple could be had](B14-legs-from-the-host.md)
 - [B19: `--evict` left a pair whose backend was not reading](B19-evicting-a-stalled-pair.md)
 - [B20: restarting one of two proxies dropped a few publish calls](B20-a-restart-drops-publish-calls.md)
 - [D1: IDs that differed in white space made one message](D1-an-id-is-any-bytes.md)

@@ -5,6 +5,7 @@ These designs were built and not kept. Each applies to the commit of its time, a
 <!-- Written by scripts/index-journal.sh. -->
 
 - [A1-a-filter.patch](A1-a-filter.patch)
+- [B19-a-pair-without-a-place.patch](B19-a-pair-without-a-place.patch)
 - [G18-a-chunked-keep-alive.patch](G18-a-chunked-keep-alive.patch)
 - [G18-a-closed-listener.patch](G18-a-closed-listener.patch)
 - [G25-a-reply-that-waits.patch](G25-a-reply-that-waits.patch)
