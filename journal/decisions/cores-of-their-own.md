@@ -13,6 +13,28 @@ The lanes were fixed, so the quiet fleets kept to 16 cores after the other 16 ha
 - **Work under a hold gets a directory of locks of its own.** So a test's labs share out that test's cores by the same code, and nothing waits for itself.
 - **`.ci/run` starts every stage at once,** after the quick checks, and the queue does the rest. The same script serves a machine of two cores.
 
+## How many cores
+
+Each test ran once, confined, on nine cores of a host whose other cores were busy.
+
+| tests | cores each | passed | seconds in all | the longest |
+|---|--:|--:|--:|--:|
+| the quiet fleets | 1 | 414 of 415 | 9,900 | 556 |
+| chaos, the bench, scale, floods, full links and forty fronts | 4 | 26 of 26 | 1,200 | 172 |
+
+The one failure was the roll of forty fronts, where a front's drain gave up with "the store changed meanwhile". That is Relay's fault and is not mended here. The test has four cores, since it has ten times the daemons.
+We had guessed that one core would fail many tests. A lab still gets two: one core hides races between threads, a daemon that loads its eBPF fills it for a second, and there is time to spare.
+
+| work | core-seconds | from |
+|---|--:|---|
+| the quiet fleets | 19,800 | the times on one core, for two |
+| the loaded fleets | 4,800 | measured |
+| the guests | 10,000 | about 200 s for each of three fleets, and the 630 s of [an earlier run](faster-ci.md) for the suites, on eight cores |
+| unit tests, the race detector and the oldest Go | 9,000 | estimated from that run |
+| mutations, fuzzers and the simulation | 4,000 | estimated |
+
+That is 25 minutes of 32 cores. With the quick checks before it, we expect a whole run to take under 30. It had not been run whole when this was written.
+
 ## What lost
 
 | option | why not |

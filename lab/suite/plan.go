@@ -23,10 +23,11 @@ var needs = []struct {
 	// It boots a guest on each core.
 	{regexp.MustCompile(`^kernels/TestSuites$`), 8},
 	// A guest that serves clients has a thread for each of its processors, and a lab beside it.
-	{regexp.MustCompile(`^kernels/TestUpgradingTheKernel$`), 8},
-	{regexp.MustCompile(`^kernels/Test(Pairs|Upkeep)`), 4},
+	{regexp.MustCompile(`^kernels/Test(UpgradingTheKernel|Pairs|Upkeep)`), 8},
 	// These load their fleets, and judge stalls.
 	{regexp.MustCompile(`^(bench|chaos|scale)/`), labtest.BusyCores},
+	// It has ten times the daemons of most labs.
+	{regexp.MustCompile(`/TestFortyFronts`), labtest.BusyCores},
 	// These race a clock that they cannot stop: a SYN cookie's 10 s, or a capture's ring.
 	{regexp.MustCompile(`/Test(ALatecomerHasOneGateway|AHandshakeThatAFloodPushedOut|AGatewayWithAFullLink|AQueueThatIgnoresPriorities)`), labtest.BusyCores},
 }
