@@ -20,7 +20,7 @@ Each test ran once, confined, on nine cores of a host whose other cores were bus
 | tests | cores each | passed | seconds in all | the longest |
 |---|--:|--:|--:|--:|
 | the quiet fleets | 1 | 414 of 415 | 9,900 | 556 |
-| chaos, the bench, scale, floods, full links and forty fronts | 4 | 26 of 26 | 1,200 | 172 |
+| chaos, the bench, scale, floods, full links and forty fronts | 4 | 26 of 26 | 1,150 | 172 |
 
 The one failure was the roll of forty fronts, where a front's drain gave up with "the store changed meanwhile". That is Relay's fault and is not mended here. The test has four cores, since it has ten times the daemons.
 We had guessed that one core would fail many tests. A lab still gets two: one core hides races between threads, a daemon that loads its eBPF fills it for a second, and there is time to spare.
@@ -28,7 +28,7 @@ We had guessed that one core would fail many tests. A lab still gets two: one co
 | work | core-seconds | from |
 |---|--:|---|
 | the quiet fleets | 19,800 | the times on one core, for two |
-| the loaded fleets | 4,800 | measured |
+| the loaded fleets | 4,600 | measured |
 | the guests | 10,000 | about 200 s for each of three fleets, and the 630 s of [an earlier run](faster-ci.md) for the suites, on eight cores |
 | unit tests, the race detector and the oldest Go | 9,000 | estimated from that run |
 | mutations, fuzzers and the simulation | 4,000 | estimated |

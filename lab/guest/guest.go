@@ -24,8 +24,7 @@ type Guest struct {
 	NIC     *NIC   // nil for none
 	// Favoured keeps a core for each processor on a busy host. One that serves clients
 	// has deadlines to meet, and emulation has left it little to spare.
-	Favoured   bool
-	Processors int // two at least
+	Favoured bool
 
 	qemu     *exec.Cmd
 	requests io.Writer

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -32,7 +31,7 @@ func (g *Guest) command(k Kernel) *exec.Cmd {
 	if g.Favoured {
 		accel = "tcg,thread=multi"
 	}
-	qemu := exec.Command("qemu-system-x86_64", "-accel", accel, "-cpu", processor, "-smp", strconv.Itoa(max(2, g.Processors)), "-m", "2G",
+	qemu := exec.Command("qemu-system-x86_64", "-accel", accel, "-cpu", processor, "-smp", "2", "-m", "2G",
 		"-nodefaults", "-display", "none", "-no-reboot", "-kernel", k.image(), "-initrd", g.initrd(), "-append", options,
 		"-chardev", "file,id=console,append=on,path="+g.console(), "-serial", "chardev:console", "-serial", "stdio",
 		"-drive", "if=virtio,format=raw,cache=unsafe,file="+g.disk(),

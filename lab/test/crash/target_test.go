@@ -73,17 +73,18 @@ func TestStragglersDoNotWaitForTheirDeadOwnerThoughTheFrontsHaveRestarted(t *tes
 func TestATargetThatFailsBeforeItsVoteFreezesNoStraggler(t *testing.T) {
 	s := newStage(t, 2)
 	conns := s.Connect(24)
-	for try := 1; ; try++ { // an early abort leaves no stragglers
-		atSource, trap := s.set(s.source, leaveStragglers), s.set(s.target, sabotage.Order{Begin: "ack", At: "amid-restore"})
-		reached := sprung(trap, s.inBackground(s.startDrain))
-		if atSource.Lift(); reached {
-			break
-		} else if try == tries {
-			t.Fatal("the point was never reached")
-		}
-		s.turn()
+	// Nobody yields until every bucket has left, so each client is a straggler however often a handoff aborts.
+	noYields := s.set(s.source, sabotage.Order{Lose: "yield"})
+	done := s.inBackground(s.startDrain)
+	s.Eventually("the buckets left", func() bool { return s.Gateway(s.source).Buckets == 0 && s.Gateway(s.target).Buckets == buckets })
+	aborts := func() uint64 { return s.Gateway(s.source).Counters["handoffs_aborted"] }
+	before := aborts()
+	trap := s.set(s.target, sabotage.Order{At: "amid-restore"})
+	noYields.Lift()
+	if !sprung(trap, done) {
+		t.Fatal("the point was never reached")
 	}
-	s.Eventually("the source aborted", func() bool { return s.Gateway(s.source).Counters["handoffs_aborted"] > 0 })
+	s.Eventually("the source aborted", func() bool { return aborts() > before })
 	if errs := rig.Unanswered(conns, 10*time.Second); len(errs) > 0 {
 		t.Errorf("the source has aborted, and yet %d of %d clients had no answer", len(errs), len(conns))
 	}

@@ -51,14 +51,10 @@ func TestAKilledGatewayIsReplacedAndReturns(t *testing.T) {
 func TestAGatewayThatRebootsQuicklyKeepsItsBuckets(t *testing.T) {
 	r := rig.Start(t, small)
 	lost, kept := r.Split(64, "gw1")
-	fronts, first := r.Named(lab.Front), r.Record("gw1")
-	r.Do("pause", fronts...) // they count rounds, so to them the reboot is quick however long it takes
+	killed := time.Now()
 	r.Do("kill", "gw1")
-	ready := make(chan error, 1)
-	go func() { ready <- r.Fault(t.Context(), "restart", "gw1", "") }()
-	r.Eventually("it joined", func() bool { return r.Record("gw1").Peer != first.Peer })
-	r.Do("resume", fronts...)
-	r.Check(<-ready)
+	r.Do("restart", "gw1")
+	t.Logf("the reboot took %v", time.Since(killed))
 	r.AwaitService()
 	r.ExpectResets(lost)
 	r.ExpectEchoes(kept)

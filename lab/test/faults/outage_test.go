@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -14,6 +16,8 @@ import (
 type storeLoss struct {
 	leader bool
 	after  time.Duration
+	// nearlyDying counts after from when the store has the gateway as unheard, and not from its death.
+	nearlyDying bool
 }
 
 func TestADeadGatewayIsReplacedInTimeThoughAStoreFails(t *testing.T) {
@@ -22,7 +26,9 @@ func TestADeadGatewayIsReplacedInTimeThoughAStoreFails(t *testing.T) {
 	t.Run("the leader dies with it", storeLoss{leader: true}.run)
 	t.Run("the leader dies just before its agent is missed", storeLoss{leader: true, after: 2500 * time.Millisecond}.run)
 	t.Run("the leader dies just before the verdict", storeLoss{leader: true, after: 4 * time.Second}.run)
-	t.Run("the leader dies just before it is dying", storeLoss{leader: true, after: 4*time.Second + putOff}.run)
+	// An election takes longer than the second that is left.
+	t.Run("the leader dies just before it is dying", storeLoss{leader: true, nearlyDying: true, after: failover.ProofOver + failover.LeastSeen - time.Second}.run)
+	t.Run("the leader dies about when it is dead", storeLoss{leader: true, after: 4*time.Second + putOff}.run)
 }
 
 func (s storeLoss) run(t *testing.T) {
@@ -46,7 +52,17 @@ func (s storeLoss) run(t *testing.T) {
 
 	killed := time.Now()
 	background.Go(func() {
+		if s.nearlyDying {
+			for g, _ := recordOf(ctx, r, "gw1"); g.Unheard == 0 && ctx.Err() == nil; g, _ = recordOf(ctx, r, "gw1") {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
 		time.Sleep(s.after)
+		if s.nearlyDying {
+			if g, err := recordOf(t.Context(), r, "gw1"); err != nil || g.Life != fleet.Alive {
+				t.Errorf("the fault comes too late: gw1 is %v, %v", g.Life, err)
+			}
+		}
 		if err := r.Fault(t.Context(), "kill", victim, ""); err != nil {
 			t.Error(err)
 		}
@@ -59,6 +75,13 @@ func (s storeLoss) run(t *testing.T) {
 	}
 	r.ExpectResets(lost)
 	r.ExpectEchoes(kept)
+}
+
+// recordOf is like Rig.Record, but may be called in the background.
+func recordOf(ctx context.Context, r *rig.Rig, name string) (fleet.Gateway, error) {
+	members, err := r.Store.Members(ctx)
+	g, _ := members.Named(name)
+	return g, err
 }
 
 func TestAnElectionDoesNotBuryAGatewayThatOnlyTheStoreHears(t *testing.T) {

@@ -29,7 +29,7 @@ func TestPairsMoveToAndFromTheOldestKernel(t *testing.T) {
 	u := &upgrade{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, EchoOnly: true, Edge: true}), t: t}
 	u.startEchoBackend()
 	u.MustRelay("drain", inGuest)
-	u.guest = replaceWithGuest(t, u.Fleet, inGuest, fetch(t, oldest), 2)
+	u.guest = replaceWithGuest(t, u.Fleet, inGuest, fetch(t, oldest))
 	backbone := fabric.Port{Zone: fabric.Services, Number: 1}.Addrs()
 	u.guest.run(asNobody + fmt.Sprintf(startEdge, backbone[0], backbone[1]))
 	u.awaitGuest("drained")

@@ -56,8 +56,8 @@ systemctl start relay-echo@1 relay-echo@2
 `
 
 // replaceWithGuest boots a guest in a drained gateway's place, and installs the package on it.
-func replaceWithGuest(t *testing.T, f *labtest.Fleet, name string, kernel guest.Kernel, processors int) *gateway {
-	g := &gateway{Guest: guest.Guest{Dir: t.TempDir(), Systemd: true, Favoured: true, Processors: processors}, t: t}
+func replaceWithGuest(t *testing.T, f *labtest.Fleet, name string, kernel guest.Kernel) *gateway {
+	g := &gateway{Guest: guest.Guest{Dir: t.TempDir(), Systemd: true, Favoured: true}, t: t}
 	onHost(t, "env", "VERSION=0", "LAB=no", filepath.Join(labtest.Root(), "scripts/build-deb.sh"), g.Shared())
 	certs, err := f.Vacate(t.Context(), name)
 	check(t, err)

@@ -33,7 +33,7 @@ func TestUpgradingTheKernel(t *testing.T) {
 	u.MustRelay("drain", inGuest)
 	u.connect()
 
-	u.guest = replaceWithGuest(t, u.Fleet, inGuest, before, 4) // its clients fill two
+	u.guest = replaceWithGuest(t, u.Fleet, inGuest, before)
 	u.awaitGuest("drained")
 	u.MustRelay("undrain", inGuest)
 	u.awaitDynamicUser()

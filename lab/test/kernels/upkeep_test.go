@@ -50,7 +50,7 @@ func TestUpkeepUnderSystemd(t *testing.T) {
 	t.Parallel()
 	u := &upgrade{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 2, Workers: 2, EchoOnly: true}), t: t}
 	u.MustRelay("drain", inGuest)
-	u.guest = replaceWithGuest(t, u.Fleet, inGuest, fetch(t, oldest), 2)
+	u.guest = replaceWithGuest(t, u.Fleet, inGuest, fetch(t, oldest))
 	u.guest.run(asNobody)
 	u.awaitGuest("drained")
 	u.MustRelay("undrain", inGuest)
