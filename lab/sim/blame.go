@@ -76,7 +76,7 @@ func (w *worker) blame() {
 }
 
 func (h *host) blame() {
-	h.doomed = true
+	h.doomed, h.wasBlamed = true, true
 	for _, r := range h.gate.records {
 		if r.Phase == steering.Dormant && !h.attempt(r.ID).committed {
 			h.activity[DeathsBeforeCommit]++

@@ -25,15 +25,16 @@ type machine struct {
 // A host is one incarnation of a machine.
 type host struct {
 	*machine
-	self     steering.Peer
-	gate     gate
-	kernel   kernel
-	agent    *agent // the latest, which may be dead
-	workers  []*worker
-	joined   bool // it has been in the store
-	off      bool
-	doomed   bool // off, or declared dying
-	buriedIn int  // the generation of the store that says that it is dead
+	self      steering.Peer
+	gate      gate
+	kernel    kernel
+	agent     *agent // the latest, which may be dead
+	workers   []*worker
+	joined    bool // it has been in the store
+	off       bool
+	doomed    bool // off, or declared dying
+	wasBlamed bool // it has been doomed, whatever the store has lost since
+	buriedIn  int  // the generation of the store that says that it is dead
 
 	unclaimed []sentence // on its name, while it has yet to hear that it has joined
 }

@@ -52,7 +52,10 @@ func (m *member) tell(in failover.Input) {
 
 func (m *member) feed(in failover.Input) {
 	out := m.machine.Step(m.now, m.node, in)
-	if out.Dead {
+	if m.gate.toldOfDeath { // a front remembers a death that the store may have lost
+		m.doomed = m.doomed || m.wasBlamed
+	}
+	if out.Dead || m.gate.toldOfDeath {
 		m.beReborn()
 		return
 	}
