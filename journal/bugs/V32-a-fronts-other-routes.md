@@ -33,6 +33,8 @@ Two more of its cases could be seen.
 
 **Tests.** `TestAFrontStaysForOneAddressThoughItsDatagramsAreDropped`, on a fleet, and the last check of `TestALeavingFrontStaysUntilAnotherIsSeenToTakeOver`, whose case for a silent front had pinned the waiver.
 
+**Wrong guess.** The port first came only from IPv4 clients, as the TCP question's does, and the fleet test failed once in eleven runs. The datapath looks at only a few packets a second, and if those were all IPv6 the front knew no port, and sent no reset. It now notes their port too. That this was the failed run's cause was read from the code, and not seen. A front that has looked at no client's packet still sends none.
+
 **Left.** No packet of ours can show the routes of a router that the front does not send through, or of an address for which every probe is dropped. The check is still waived for a front that no client has reached, so that a fleet without routers can be rolled.
 
 The test of that could never have seen a fix: it gave `Needed` the same arguments as the case "they reach another", and demanded the opposite answer.

@@ -130,3 +130,14 @@ func BenchmarkFront(b *testing.B) {
 	b.ReportMetric(float64(total.Nanoseconds())/float64(b.N), "ns/op")
 	b.ReportMetric(float64(b.N)/total.Seconds()/1e6, "Mpackets/s")
 }
+
+// A leaving front sends its resets there.
+func TestAFrontKnowsAPortThatClientsOfEitherFamilyUse(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := detachedFront(t, layout.Buckets)
+		steered(layout, flow, request(flow)).check(t, f, f.objects.FrontIngress, arriving(request(flow)))
+		if port := f.LastPort(); port != flow.Service.Port() {
+			t.Errorf("it has port %d, after a packet to %v", port, flow.Service)
+		}
+	})
+}

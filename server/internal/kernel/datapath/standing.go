@@ -43,7 +43,7 @@ func (f *Front) Sure() bool {
 	return now < s.reportedUntil.Load() || now < last+routedFor && last > s.routedSince.Load()+routedAfter
 }
 
-// LastPort returns the port of a VIP to which a client last sent over IPv4, or 0 if none has.
+// LastPort returns the port of a VIP to which a client last sent, over IPv4 if any has, or 0.
 func (f *Front) LastPort() uint16 {
 	var asking [16]byte                             // struct asking of bpf/liveness/tcp_question.h
 	_ = f.objects.Asking.Lookup(uint32(0), &asking) // an array has every key

@@ -1,5 +1,5 @@
 // A firewall may let nothing reach a VIP but its services. So each question of standing.h also goes
-// where a client's packet last went, as a reset, which nobody answers.
+// where a client's packet last went; only the port, until one has come over IPv4, as a reset, which nobody answers.
 #pragma once
 
 #include <linux/if_packet.h>
@@ -49,9 +49,12 @@ INLINE void note_service(const struct flow *f)
 {
 	struct asking *last = own_asking();
 	union service s = {.word = 0};
-	s.vip = f->service.word[3];
+	if (!last || is_egress(&f->service))
+		return;
+	union service before = {.word = READ_ONCE(last->service)};
+	s.vip = is_mapped(&f->service) ? f->service.word[3] : 0;
 	s.port = f->service_port;
-	if (last && is_mapped(&f->service) && !is_egress(&f->service))
+	if (s.vip || !before.vip)
 		last->service = s.word;
 }
 
@@ -65,7 +68,7 @@ STEP send_tcp_question(struct __sk_buff *skb)
 	__u64 router_and_vip = own ? READ_ONCE(own->router_and_vip) : 0;
 	if (!last || !router_and_vip)
 		return DROP;
-	if (!to.word) {
+	if (!to.vip) {
 		to.vip = bpf_htonl((__u32)router_and_vip);
 		to.port = bpf_htons(TUNNEL_PORT);
 	}
