@@ -39,3 +39,7 @@ For an order that ends a channel, "later" is bounded: if the head comes over a s
 | `TestALongAnswerEndsAChannelWhereItsOrderArrives` | a late order's exact place | an early order's, however late the rest is. A late order ends a quiet channel, and gives 1011 for a busy one |
 
 The tests of `HeadAt` and of the watch went with them.
+
+**Under load.** The audit still forbids every close in an outage of the log, which is stricter than this rule. `proxy-log-crashes` passed with five seeds and `proxy-outages` twice, so no `unsubscribe` met the start of an outage there, but one can.
+`proxy-patching` is timed, and was run on three cores of a busy host, six times each way in turn. The moved clients' 99th percentile was 66, 20, 44, 38, 202 and 69 ms before, and 61, 266, 46, 112, 43 and 62 ms after. Each build missed the 200 ms once; those two runs were not traced.
+A seventh run of the new build shared its cores with a compiler and other tests, and had 5.5 s.
