@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -11,18 +12,22 @@ import (
 const aLimit = "--evict 1/s"
 
 // floodOne leaves gw1 all the buckets, so that it alone meets a flood. Shared among four, one is too small to make any forget a handshake.
+// The others stay drained.
 func (r *round) floodOne() (stop func()) {
 	for _, g := range gateways[1:] {
 		r.expect("D1", r.drain(g, "").exit == 0, "drain %s failed in a healthy fleet", g)
-	}
-	for _, g := range gateways[1:] {
-		r.undrain(g)
 	}
 	r.watch(r.lab.node("client1").Netns, "input", fmt.Sprintf("tcp dport { 0, %d-%d }", firstFloodPort, firstFloodPort+floodPorts), "drop")
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	var flood sync.WaitGroup
 	flood.Go(func() { r.check(inNamespace(r.lab.node("client1").Netns, func() error { return r.sendSYNs(ctx) })) })
 	return func() { cancel(); flood.Wait() }
+}
+
+func (r *round) undrainOthers() {
+	for _, g := range gateways[1:] {
+		r.undrain(g)
+	}
 }
 
 // floodForgets has clients wait in an accept queue, with bytes acknowledged, while a flood passes. Then their buckets leave.
@@ -34,7 +39,7 @@ func floodForgets(r *round) {
 			workers = append(workers, p.Pid)
 		}
 	}
-	wake := r.hang("gw1", workers)
+	r.signal(syscall.SIGSTOP, workers)
 	time.Sleep(4 * sec)
 	for range 30 {
 		r.join(10, habit{kind: "queued", port: echoPort, pace: sec, nearby: true, talk: (*client).echo})
@@ -47,6 +52,7 @@ func floodForgets(r *round) {
 	r.expect("audit", forgotten > 0, "the flood made gw1 forget no handshake")
 	r.remark("%d handshakes forgotten", forgotten)
 	time.Sleep(12 * sec) // the flood's own have had their time
+	r.undrainOthers() // no sooner, or gw1 would lend them its buckets
 	var drain sync.WaitGroup
 	drain.Go(func() { r.mustPowerOff("Q8", "gw1", "clients that a flood had hidden", aLimit) })
 	r.persist("Q8", "moving the buckets", func() bool {
@@ -54,7 +60,7 @@ func floodForgets(r *round) {
 		return states["gw1"].Buckets == 0
 	})
 	time.Sleep(2 * sec)
-	wake()
+	r.signal(syscall.SIGCONT, workers)
 	drain.Wait()
 }
 
@@ -62,6 +68,7 @@ func floodForgets(r *round) {
 func floodHoldsBack(r *round) {
 	stop := r.floodOne()
 	defer stop()
+	r.undrainOthers()
 	time.Sleep(12 * sec)
 	res := r.drain("gw1", aLimit)
 	took := res.to - res.from
