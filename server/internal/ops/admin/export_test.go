@@ -2,7 +2,10 @@ package admin
 
 import "context"
 
-var UndrainFrontBy = (*Client).undrainFront
+var (
+	UndrainFrontBy = (*Client).undrainFront
+	ChangeFront    = (*Client).changeFront
+)
 
 // FailBeforeDraining is a drain that never reaches the host's agent, as when its front cannot be withdrawn.
 func (c *Client) FailBeforeDraining(ctx context.Context, roles Roles, why error, watch func(Progress)) error {

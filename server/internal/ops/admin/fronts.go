@@ -154,7 +154,7 @@ func (c *Client) checkAnnounced(ctx context.Context, f fleet.Front, _ store.Fron
 
 // changeFront calls change with the fronts as they are now, until it succeeds or is refused.
 func (c *Client) changeFront(ctx context.Context, name string, patience time.Duration, change func(context.Context, fleet.Front, store.Fronts) error) error {
-	err := insist(ctx, patience, func(ctx context.Context) error {
+	try := func(ctx context.Context) error {
 		all, err := c.store.Fronts(ctx)
 		if err != nil {
 			return err
@@ -164,7 +164,14 @@ func (c *Client) changeFront(ctx context.Context, name string, patience time.Dur
 			return refusal{errors.New("the fleet has no such front; see 'relay status'")}
 		}
 		return change(ctx, f, all)
-	})
+	}
+	// A conflict means that another front's change went first. That is a queue, and nothing is stuck.
+	err := store.ErrConflict
+	for errors.Is(err, store.ErrConflict) {
+		if err = insist(ctx, patience, try); ctx.Err() != nil {
+			break
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("the front %s: %w", name, err)
 	}

@@ -1,10 +1,12 @@
 package admin_test
 
 import (
+	"context"
 	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 )
@@ -16,6 +18,29 @@ func TestADrainThatIsOutOfTimePutsItsFrontBackAndDoesNotWaitForIt(t *testing.T) 
 	m, err := c.Members(t.Context())
 	check(t, err)
 	if f, _ := m.FrontNamed("front1"); f.Mode != fleet.Serving {
+		t.Errorf("it is %s", f.Mode)
+	}
+}
+
+func TestAFrontsDrainOutlastsTheChangesToOtherFronts(t *testing.T) {
+	_, c := startIdle(t)
+	add := func(n byte) error {
+		return c.Store().AddFront(t.Context(), fleet.Front{Name: "front" + string('0'+n), Addr: netip.AddrFrom4([4]byte{127, 0, 0, n}), Mode: fleet.Serving})
+	}
+	check(t, add(1))
+	fronts := byte(1)
+	// With no patience, each lost race is the last try.
+	check(t, admin.ChangeFront(c, t.Context(), "front1", 0, func(ctx context.Context, f fleet.Front, all store.Fronts) error {
+		if fronts < 4 {
+			fronts++
+			check(t, add(fronts))
+		}
+		f.Mode = fleet.Draining
+		return all.Put(ctx, f)
+	}))
+	m, err := c.Members(t.Context())
+	check(t, err)
+	if f, _ := m.FrontNamed("front1"); f.Mode != fleet.Draining {
 		t.Errorf("it is %s", f.Mode)
 	}
 }
