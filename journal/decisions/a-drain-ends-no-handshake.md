@@ -34,3 +34,14 @@ These were judged by reading, and none was built.
 - K17b grows from 10 s to two minutes, if there is no limit. A new agent cannot know which cookies are out, so the same holds for any such drain within two minutes of its start, on a host that has ever sent one.
 - A drain that has a limit, and a worker's exit, no longer give a handshake more time for a fault.
 - S16b is unchanged: ending 100,000 handshakes still takes seconds of its own.
+
+## Measured
+
+These ran on three cores of a busy host.
+
+| case | result |
+|---|---|
+| 10,476 forged SYNs and 12 real clients, all with cookies; no limit; the real ones answer after 58 s | exit 0 after 108 s, and all 12 moved |
+| The same flood, with `--deadline 6s` | exit 0 after 4.0 s. It counted the 2,296 that had been forgotten |
+| The audit's `flood-holds-back`, with `--evict 1/s` and 300 connections | 40 and 29 s, against 31 and 44 s before this change. The round allows 30 s: that is S16b. A third run, beside the simulation, had not ended after 60 s |
+| 4,000 simulated schedules with no limit, and ten minutes to settle | all passed. The committed simulation's drains have a limit |
