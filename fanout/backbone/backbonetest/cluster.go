@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,9 +29,10 @@ const (
 
 // A Cluster is stock NATS servers that hold the log, each in a process of its own so that it can be killed. It has no router.
 type Cluster struct {
-	t       testing.TB
-	hosts   []string
-	members map[string]*exec.Cmd
+	t        testing.TB
+	hosts    []string
+	settings map[string]member
+	members  map[string]*exec.Cmd
 }
 
 type member struct {
@@ -42,28 +44,37 @@ type member struct {
 // StartCluster needs a TestMain that calls [ServeIfMember]. If buffered is not zero, a server drops publications once that many are waiting.
 func StartCluster(t testing.TB, size, buffered int) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, members: map[string]*exec.Cmd{}}
+	c := &Cluster{t: t, settings: map[string]member{}, members: map[string]*exec.Cmd{}}
 	// The members must know one another's ports in advance, so they get addresses that nobody else has.
 	for subnet := fmt.Sprintf("127.%d.%d.", 100+rand.N(100), rand.N(256)); len(c.hosts) < size; {
 		c.hosts = append(c.hosts, fmt.Sprint(subnet, len(c.hosts)+1))
 	}
 	for _, host := range c.hosts {
-		settings, _ := json.Marshal(member{host, t.TempDir(), c.hosts, buffered})
-		cmd := exec.Command(os.Args[0])
-		cmd.Env, cmd.Stderr = append(os.Environ(), memberVariable+"="+string(settings)), os.Stderr
-		if _, err := cmd.StdinPipe(); err != nil {
-			t.Fatal(err)
-		} else if err := cmd.Start(); err != nil {
-			t.Fatal(err)
-		}
-		c.members[host] = cmd
-		t.Cleanup(func() { c.kill(host) })
+		c.settings[host] = member{host, t.TempDir(), c.hosts, buffered}
+		c.Start(host)
+		t.Cleanup(func() { c.Kill(host) })
 	}
 	c.await(func(ctx context.Context, nc *nats.Conn) error {
 		return backbone.CreateStream(ctx, nc, 1<<28, size)
 	})
 	return c
 }
+
+// Start starts a member that is not running, on whatever is in its [Cluster.Dir].
+func (c *Cluster) Start(host string) {
+	settings, _ := json.Marshal(c.settings[host])
+	cmd := exec.Command(os.Args[0])
+	cmd.Env, cmd.Stderr = append(os.Environ(), memberVariable+"="+string(settings)), os.Stderr
+	if _, err := cmd.StdinPipe(); err != nil {
+		c.t.Fatal(err)
+	} else if err := cmd.Start(); err != nil {
+		c.t.Fatal(err)
+	}
+	c.members[host] = cmd
+}
+
+// Dir is a member's disk.
+func (c *Cluster) Dir(host string) string { return c.settings[host].Dir }
 
 // ServeIfMember returns at once, except in a process that StartCluster has started. That ends with its parent.
 func ServeIfMember() {
@@ -100,8 +111,8 @@ func list(hosts []string, port int) string {
 // Addr lists all the members.
 func (c *Cluster) Addr() string { return list(c.hosts, clientPort) }
 
-// KillLeader sends SIGKILL to the member that is numbering the messages.
-func (c *Cluster) KillLeader() {
+// Roles waits until a member is numbering the messages.
+func (c *Cluster) Roles() (leader string, followers []string) {
 	c.await(func(ctx context.Context, nc *nats.Conn) error {
 		var info struct{ Cluster struct{ Leader string } }
 		if reply, err := nc.RequestWithContext(ctx, "$JS.API.STREAM.INFO.fanout", nil); err != nil {
@@ -109,12 +120,20 @@ func (c *Cluster) KillLeader() {
 		} else if json.Unmarshal(reply.Data, &info) != nil || c.members[info.Cluster.Leader] == nil {
 			return fmt.Errorf("no leader in %s", reply.Data)
 		}
-		c.kill(info.Cluster.Leader)
+		leader = info.Cluster.Leader
 		return nil
 	})
+	return leader, slices.DeleteFunc(slices.Clone(c.hosts), func(host string) bool { return host == leader })
 }
 
-func (c *Cluster) kill(host string) {
+// KillLeader sends SIGKILL to the member that is numbering the messages.
+func (c *Cluster) KillLeader() {
+	leader, _ := c.Roles()
+	c.Kill(leader)
+}
+
+// Kill sends SIGKILL to a member, and waits for it to end.
+func (c *Cluster) Kill(host string) {
 	_ = c.members[host].Process.Kill() // it may be dead already
 	_ = c.members[host].Wait()
 }

@@ -1,6 +1,7 @@
 package hold_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"testing"
@@ -42,5 +43,26 @@ func TestAPingIsAnsweredHoweverMuchIsWaitingBeforeIt(t *testing.T) {
 	_, err := conn.Read(first)
 	if w.check(err); first[0] != 0x8a {
 		bug.Errorf("the outage ended with no pong")
+	}
+}
+
+// A shutdown can go on only once Stop has returned.
+func TestAProxyStopsThoughItsBackendNeverReturns(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "X45c")
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c, _ := w.dialRaw()
+	dropped := w.takeBackendAway()
+	c.send("buy 100")
+	w.eventually(func() bool { return dropped.Load() > 0 })
+	stopping, giveUp := context.WithCancel(w.ctx)
+	defer giveUp()
+	stopped := make(chan error, 1)
+	go func() { _, err := w.proxies[0].Stop(stopping); stopped <- err }()
+	c.expectClose(1001, "")
+	tries := dropped.Load()
+	w.eventually(func() bool { return dropped.Load() >= tries+3 || len(stopped) > 0 })
+	if giveUp(); <-stopped != nil {
+		bug.Errorf("its client has gone, and it still waits for the backend")
 	}
 }
