@@ -6,4 +6,4 @@
 
 **The cause:** Inferred: NATS lets that member vote before it has caught up.
 
-**Open.** No fix has been tried. It has no test yet.
+**Open.** No fix has been tried. [A later review](../reviews/limits-and-plain-linux.md) gave it a test.

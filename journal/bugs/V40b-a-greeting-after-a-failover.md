@@ -6,4 +6,4 @@
 
 **The cause:** `handshakes_finish.go` marks such a handshake as doubtful, and then never prompts it. That is a cost of the fix of K19f.
 
-**Open.** No fix has been tried. It has no test yet.
+**Open.** No fix has been tried. [A later review](../reviews/limits-and-plain-linux.md) gave it a test.

@@ -13,7 +13,9 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Changed tests, the fifth time](changed-tests-5.md)
 - [Changed tests, the sixth time, and four open bugs](changed-tests-6.md)
 - [Documents that disagreed](documents-that-disagreed.md)
+- [Eased tests, restored](eased-tests-restored.md)
 - [Installing 0.2.0, and opening what came before](installing-0.2.0.md)
+- [Twenty-two known issues: which are limits?](limits-and-plain-linux.md)
 - [Limits that were bugs](limits-that-were-bugs.md)
 - [The first repeat of the promise check](promise-check-1.md)
 - [The second repeat of the promise check](promise-check-2.md)
