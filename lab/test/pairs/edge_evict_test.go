@@ -28,9 +28,7 @@ func (w *world) stall(c net.Conn) {
 
 // With no egress address, no pair can move.
 func TestADrainEvictsPairsWhosePeersAreNotReading(t *testing.T) {
-	w := newWorldOf(t, lab.Options{Gateways: 2, Fronts: 1, EchoOnly: true}, func(w *world, gateway string) {
-		w.startEdge(gateway, netip.AddrPortFrom(backbone[0], backendPort).String(), netip.AddrPortFrom(backbone[0], uploadPort).String())
-	})
+	w := newWorldOf(t, lab.Options{Gateways: 2, Fronts: 1, EchoOnly: true}, startUploadEdge)
 	backend := w.listen(uploadPort)
 	w.MustRelay("drain", "gw2")
 	w.MustRelay("undrain", "gw2")
@@ -57,14 +55,56 @@ func TestADrainEvictsPairsWhosePeersAreNotReading(t *testing.T) {
 		cut = append(cut, kind(client, leg))
 	}
 
-	var result struct{ Evicted int }
-	w.check(json.Unmarshal([]byte(w.MustRelay("drain", "gw1", "--deadline", "15s", "--evict", "100/s", "--json")), &result))
-	if result.Evicted != len(kinds) {
-		t.Errorf("it counts %d of %d", result.Evicted, len(kinds))
-	}
+	w.evict(len(kinds))
 	for i, c := range cut {
 		if _, err := io.Copy(io.Discard, c); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("the stream of pair %d ended with %v", i, err)
 		}
+	}
+}
+
+// The second pair moves. The target then refuses the first, which has ended, for its tuple.
+func TestADrainEvictsAStalledPairWhosePortHasANewClient(t *testing.T) {
+	w := newWorldOf(t, lab.Options{Gateways: 2, Fronts: 1, EchoOnly: true, Egress: true}, startUploadEdge)
+	backend := w.listen(uploadPort)
+	w.MustRelay("drain", "gw2")
+	w.MustRelay("undrain", "gw2")
+	connect := func(from net.Addr) (client, leg net.Conn) {
+		w.check(w.Enter("client1", func() (err error) {
+			client, err = (&net.Dialer{LocalAddr: from}).Dial("tcp", netip.AddrPortFrom(w.vips[0], plainPort).String())
+			return err
+		}))
+		w.limit(client)
+		leg, err := backend.Accept()
+		w.check(err)
+		w.limit(leg)
+		return client, leg
+	}
+	first, stalled := connect(nil)
+	w.stall(first)
+	w.check(errors.Join(first.(*net.TCPConn).SetLinger(0), first.Close()))
+	second, leg := connect(first.LocalAddr())
+
+	w.evict(1)
+	if _, err := io.Copy(io.Discard, stalled); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the first pair's stream ended with %v", err)
+	}
+	_, err := second.Write([]byte("hello"))
+	w.check(errors.Join(err, second.(halfCloser).CloseWrite()))
+	if got, err := io.ReadAll(leg); string(got) != "hello" || err != nil {
+		t.Errorf("the second pair carried %q, and %v", got, err)
+	}
+}
+
+func startUploadEdge(w *world, gateway string) {
+	w.startEdge(gateway, netip.AddrPortFrom(backbone[0], backendPort).String(), netip.AddrPortFrom(backbone[0], uploadPort).String())
+}
+
+// evict drains gw1, which must succeed by ending so many pairs.
+func (w *world) evict(want int) {
+	var result struct{ Evicted int }
+	w.check(json.Unmarshal([]byte(w.MustRelay("drain", "gw1", "--deadline", "15s", "--evict", "100/s", "--json")), &result))
+	if result.Evicted != want {
+		w.t.Errorf("it counts %d of %d", result.Evicted, want)
 	}
 }

@@ -68,7 +68,11 @@ func (n *Node) placeDialer(d Dial) reason.Reason {
 		return reason.Reason{}
 	}
 	const why = "the connection has yet to take its place"
-	other := n.bucketOf(own.Flow).entry(own.Flow)
+	b := n.bucketOf(own.Flow)
+	other := b.entry(own.Flow)
+	if b.route.Kind == steering.Forward && (other == nil || !other.live()) && n.isUnread(own) && !n.hasPlace(b, own.Flow) {
+		return reason.NoAddress.Because("the connection has ended, and its bucket has left") // no move will come, and a drain is waiting
+	}
 	if own.ousted || n.sockets[d.Socket] != nil || other == nil || other.state != served || other.unforwarded {
 		return own.line.wait(n.now, true, why)
 	}

@@ -95,6 +95,27 @@ func TestAClientThatLostItsTupleToAnotherGatewayTakesNoPlaceBack(t *testing.T) {
 	}
 }
 
+func TestAnEndedClientWhoseBucketHasLeftDoesNotWaitForAMove(t *testing.T) {
+	n, b := withEgress(3)
+	n.own(b, 5)
+	n.forward(b, there.Addr, b.route.Epoch+1)
+	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+	if d := only[Dialed](t, n.Step(0, aDial)); d.Refused.Code != reason.NoAddress {
+		t.Errorf("it was told %+v", d)
+	}
+}
+
+// After an agent's restart, either of a tuple's two clients may be reported first.
+func TestAnEndedClientThatHasTheOpenOnesPlaceIsTheObstacle(t *testing.T) {
+	n, b := dialer(3)
+	n.Step(0, Opened{Worker: 1, Socket: 3, Flow: theFlow})
+	leave(t, n, b)
+	n.sockets[1].stays = reason.Closed.Because("its addresses have a new connection")
+	if o := n.Inventory(nil, nil).Obstacles[theFlow]; !o.MayHaveEnded() {
+		t.Errorf("an evictor finds %+v", o)
+	}
+}
+
 // crowded has room for 32 dials, and so many clients that have each dialled a silent backend.
 func crowded(clients int) (n *Node, connects []Connect) {
 	n, _ = dialer(1000)

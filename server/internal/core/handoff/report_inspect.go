@@ -37,6 +37,12 @@ type Obstacle struct {
 	Declined bool
 }
 
+// MayHaveEnded reports whether its last try failed over a socket that has ended, here or at the target.
+// If a later connection has that socket's tuple, it stays for as long as that one lives.
+func (o Obstacle) MayHaveEnded() bool {
+	return o.Tried && (o.Why.Code == reason.Closed || o.Why.Code == reason.Busy)
+}
+
 var lateToYield = reason.Application.Because("its application did not yield in time")
 
 // keepsDeclining needs a recent try. While the bucket's owner is away there is none, and an old answer proves nothing.
@@ -68,9 +74,11 @@ func (n *Node) Inventory(byWorkers map[SocketID]reason.Reason, byKernel map[stee
 		}
 	}
 	for _, o := range n.unplaced {
-		if n.isUnread(o) {
+		switch {
+		case inv.Obstacles[o.Flow].MayHaveEnded(): // this one waits for that one's place
+		case n.isUnread(o):
 			inv.Obstacles[o.Flow] = Obstacle{Why: notRead}
-		} else if n.sockets[o.Socket] == nil {
+		case n.sockets[o.Socket] == nil:
 			inv.Obstacles[o.Flow] = Obstacle{Why: sharesTuple}
 		}
 	}

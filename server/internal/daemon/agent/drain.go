@@ -179,6 +179,22 @@ func (g drainGateway) Evict(f steering.Flow) bool {
 	})
 }
 
+func (g drainGateway) EvictEnded(f steering.Flow) bool {
+	return call(g.mail, func(l *loop) bool {
+		id, client := l.node.Holder(f)
+		socket, err := l.table.Lookup(f.Service, f.Client)
+		if err != nil || !l.node.Where(f).StaysBecause.Given() {
+			return false
+		}
+		if socket == sockdiag.Connected { // which may be the tuple's next client
+			if open, err := l.table.PickUnfenced(f.Service, f.Client); err != nil || open.Cookie == cookieOf(client) {
+				return false
+			}
+		}
+		return l.workers[id].evict(client)
+	})
+}
+
 func (g drainGateway) couldRelieve(other fleet.Gateway) bool {
 	return other.Name != g.name && other.TakesBuckets()
 }

@@ -34,6 +34,8 @@ type Gateway interface {
 	Announce()
 	// Evict resets a straggler, or if that has ended its leg, and reports whether there was one.
 	Evict(steering.Flow) bool
+	// EvictEnded is Evict, but only for a pair whose client has ended.
+	EvictEnded(steering.Flow) bool
 	// GiveUpUnclosed empties State.Unclosed, and returns how many sockets that had.
 	GiveUpUnclosed() int
 	// Intend replaces the planned moves. They are stored once State says so.

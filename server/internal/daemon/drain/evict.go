@@ -47,6 +47,7 @@ type evictor struct {
 	look          func() Inventory
 	since         map[steering.Flow]time.Time // when each was first found unable to move
 	due           []steering.Flow
+	obstacles     map[steering.Flow]handoff.Obstacle // at the last look
 	ended         map[steering.Flow]bool
 	looked, next  time.Time
 	unclosedSince time.Time
@@ -79,7 +80,11 @@ func (op *Operation) evict(ctx context.Context, e *evictor, s State) {
 		e.next = now
 	}
 	for ; len(e.due) > 0 && !e.next.After(now) && ctx.Err() == nil; e.due = e.due[1:] {
-		if f := e.due[0]; op.gateway.Evict(f) && !e.ended[f] { // a pair may need a second call, for its leg
+		f, evict := e.due[0], op.gateway.Evict
+		if e.obstacles[f].MayHaveEnded() { // an open one may yet move
+			evict = op.gateway.EvictEnded
+		}
+		if evict(f) && !e.ended[f] { // a pair may need a second call, for its leg
 			e.ended[f] = true
 			op.evicted.Add(1)
 			e.next = e.turnFrom(e.next.Add(e.gap))
@@ -114,6 +119,7 @@ func (e *evictor) turnFrom(t time.Time) time.Time {
 // findDue puts first those that can never move.
 func (e *evictor) findDue(inv Inventory) {
 	now, was := time.Now(), e.since
+	e.obstacles = inv.Obstacles
 	if len(e.due) == 0 && now.After(e.next) {
 		e.next = e.turnFrom(now)
 	}
@@ -124,7 +130,7 @@ func (e *evictor) findDue(inv Inventory) {
 	for flow, o := range inv.Obstacles {
 		// One that waits for a slow worker or for its target could move, so it is neither, however long that takes.
 		switch code, allAnswer := o.Why.Code, len(inv.Absent) == 0; {
-		case o.Declined && allAnswer && o.Why.Text != workerlink.Staying, !o.Tried && code == reason.Busy:
+		case o.Declined && allAnswer && o.Why.Text != workerlink.Staying, !o.Tried && code == reason.Busy, o.MayHaveEnded() && allAnswer:
 			kept = append(kept, flow)
 		case !o.Tried && (code == reason.NotOptedIn || code == reason.Other || code == reason.Socket),
 			o.Why == handoff.Unattended && allAnswer && slices.Contains(inv.OpenPorts, flow.Service.Port()):

@@ -30,7 +30,7 @@ type pinnedGateway struct {
 	evicted []time.Time
 }
 
-const openPort = 22
+const openPort, endedPort = 22, 23
 
 func stuckWith(n int, port uint16, o handoff.Obstacle, ends time.Duration) *pinnedGateway {
 	g := &pinnedGateway{ends: time.Now().Add(ends), left: map[steering.Flow]handoff.Obstacle{}}
@@ -60,6 +60,11 @@ func (g *pinnedGateway) Evict(f steering.Flow) bool {
 	delete(g.left, f)
 	g.evicted = append(g.evicted, time.Now())
 	return true
+}
+
+// Only a flow of endedPort has ended.
+func (g *pinnedGateway) EvictEnded(f steering.Flow) bool {
+	return f.Service.Port() == endedPort && g.Evict(f)
 }
 
 func (g *pinnedGateway) Inventories(context.Context) func() Inventory { return g.look }
@@ -120,6 +125,9 @@ func TestADrainEvictsOnlyWhatCannotMoveAndNoFasterThanAsked(t *testing.T) {
 		"on an open port":    {Obstacle: handoff.Obstacle{Why: handoff.Unattended}, port: openPort, after: stationaryGrace},
 		"an endless request": {Obstacle: handoff.Obstacle{Why: reason.Busy.Because("kept")}, after: keptGrace},
 		"always declined":    {Obstacle: handoff.Obstacle{Why: late, Tried: true, Declined: true}, after: keptGrace},
+		"ended, port reused": {Obstacle: handoff.Obstacle{Why: reason.Closed.Because("reused"), Tried: true}, port: endedPort, after: keptGrace},
+		"ended, and refused": {Obstacle: handoff.Obstacle{Why: reason.Busy.Because("reused"), Tried: true}, port: endedPort, after: keptGrace},
+		"only its leg ended": {Obstacle: handoff.Obstacle{Why: reason.Busy.Because("reused"), Tried: true}, after: never},
 		"a slow worker's":    {Obstacle: handoff.Obstacle{Why: late, Tried: true}, after: never},
 		"a paused worker's":  {Obstacle: handoff.Obstacle{Why: handoff.Unattended}, port: openPort, absent: []string{"22/pid-9"}, after: never},
 		"declined, paused":   {Obstacle: handoff.Obstacle{Why: late, Tried: true, Declined: true}, absent: []string{"443/pid-9"}, after: never},
