@@ -13,6 +13,7 @@ A model that wrote none of those fixes ran the built programs in the lab, with c
 | B7: the same, and then the last edge is killed, with and without TLS | 48 were whole and 48 were reset. No cut stream ended cleanly |
 | B19 with TLS on both sides | The drain exited 0 |
 | 40 clients that reset and connect again from one port each, through eleven drains and a cut of 4 s | 73,587 answers, all right. Every drain exited 0 |
+| The same clients while a gateway loses power | Seven were waiting for an answer at about that moment, and heard nothing in their 25 s. The other 14,068 answers were right, no leg left from a host, and a drain then passed |
 | An ended pair whose port has a new client, and whose backend reads late. Also after a restart of the agent, or of the edge | The backend got exactly the acknowledged bytes, and then a reset |
 | Policy rules by `uidrange` at a target | Another user's changes nothing. One for the agent's user fails the drain, which names the route, and the pairs go on working |
 | Stock WebSocket and MQTT clients, through a drain and a power cut | None noticed |
@@ -41,4 +42,4 @@ Two alarms were the checker's own. Python's TLS reports a reset as an end, and a
 
 ## Not tried
 
-A reused port while a gateway dies, IPv6, and a kill in the middle of a move with TLS.
+IPv6, and a kill in the middle of a move with TLS.
