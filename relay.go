@@ -128,7 +128,10 @@ type Conn interface {
 // fails, only when each has gone to another worker or come out of Accept. The process may then exit.
 // So go on calling Accept until it fails, in another goroutine than Close.
 //
-// That wait has no bound: a server that needs one calls Retire instead.
+// Both also wait for the rest of any Write that returned early because of a move, as that Write
+// would have: until its client has taken nothing for as long as its deadline allowed, or for 15 minutes.
+//
+// These waits have no other bound: a server that needs one calls Retire instead.
 // Close does not wait for those that no other worker could take, as on a host with no agent.
 type Listener interface {
 	net.Listener

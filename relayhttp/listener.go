@@ -76,7 +76,20 @@ func (l *listener) Close() error {
 			l.settled.happen()
 		}
 	}()
+	go l.takeOnBacklogs()
 	return nil
+}
+
+// takeOnBacklogs leaves the wait for them to pump, so that Shutdown's context and the server's Close can end it.
+// It repeats, since a listener beneath the application's may be found only once it is closed.
+func (l *listener) takeOnBacklogs() {
+	for !l.settled.happened() {
+		worker.Beneath(l.Listener).DelegateBacklogs()
+		select {
+		case <-l.settled.Done():
+		case <-time.After(shutdownLag):
+		}
+	}
 }
 
 func (l *listener) Accept() (net.Conn, error) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/layer"
 	"github.com/tidewater/relay/relayhttp"
 	"github.com/tidewater/relay/relaytest"
 )
@@ -21,6 +22,10 @@ type renamedListener struct{ relay.Listener }
 func (renamedListener) Addr() net.Addr { return &net.UnixAddr{Name: "several"} }
 
 func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
+	eachWrapper(t, shutDownWithABacklog)
+}
+
+func eachWrapper(t *testing.T, test func(*testing.T, func(relay.Listener) relay.Listener)) {
 	for name, wrap := range map[string]func(relay.Listener) relay.Listener{
 		"bare":    func(ln relay.Listener) relay.Listener { return ln },
 		"wrapped": func(ln relay.Listener) relay.Listener { return struct{ relay.Listener }{ln} },
@@ -28,7 +33,7 @@ func TestShutdownWaitsForAResponseThatAMoveCompleted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			shutDownWithABacklog(t, wrap)
+			test(t, wrap)
 		})
 	}
 }
@@ -94,4 +99,36 @@ func shutDownWithABacklog(t *testing.T, wrap func(relay.Listener) relay.Listener
 	if err := <-done; err != nil {
 		t.Error(err)
 	}
+}
+
+// An application that waits for the handlers of its WebSockets finds that one finished.
+func TestShutdownWaitsForAHijackersWriteUntilItsContextOrClose(t *testing.T) {
+	eachWrapper(t, func(t *testing.T, wrap func(relay.Listener) relay.Listener) {
+		f := relaytest.New(t)
+		ln, hijacked := f.Listen(), make(chan relay.Conn, 1)
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			c, _, _ := http.NewResponseController(w).Hijack()
+			inner, release := c.(layer.Hijacked).Movable()
+			release()
+			hijacked <- inner
+		})}
+		go func() { _ = relayhttp.Serve(server, wrap(ln)) }()
+		client := f.Dial(ln)
+		_ = client.SetReadBuffer(64 << 10)
+		_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		c := <-hijacked
+		defer c.Close()
+		h := f.Ask(ln)
+		if _, err := c.Write(make([]byte, 7<<20)); err != nil || c.Backlog() == 0 {
+			t.Fatalf("the Write left a backlog of %d, and %v", c.Backlog(), err)
+		}
+		h.Withdraw()
+
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := server.Shutdown(brief); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("with a Write unsent, Shutdown returned %v", err)
+		}
+		_, _ = ln.Close(), server.Close() // neither waits for the client
+	})
 }

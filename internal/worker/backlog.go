@@ -50,6 +50,7 @@ func (c *Conn) takeOverWrite() {
 	s.patience, s.ahead = max(s.patience, c.allowed), s.ahead || c.answering || !c.readMoving && s.in.idle()
 	s.keep(s.writing)
 	s.writing, c.tookOver = nil, true
+	s.review()
 }
 
 // awaitBacklog is one wait of a Write for the backlog that a move has left, after which

@@ -55,6 +55,10 @@ func leave(how string) {
 	case "backlog":
 		c.Park(func() {})
 		must(errors.Join(write(c, download()), ln.Close(), c.Handoff(nil)))
+	case "closed backlog":
+		_, err := io.ReadFull(c, make([]byte, 3))
+		c.Park(func() {})
+		must(errors.Join(err, write(c, download()), c.Close(), ln.Close()))
 	case "unaccepted":
 		_ = ln.Close()
 	}

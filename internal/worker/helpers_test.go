@@ -38,6 +38,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv("RELAY_TEST_CLOSE") != "" {
 		exitAfterClose()
 	}
+	if how := os.Getenv("RELAY_TEST_ORDERLY"); how != "" {
+		serveAndExit(how)
+	}
 	testkit.RunWithoutLeaks(m)
 }
 

@@ -33,6 +33,7 @@ const (
 type search struct {
 	wait    wait
 	offered bool // it has had its head start
+	writing bool // it counts among its listener's writes (exit.go)
 }
 
 // review must be called when anything that waitsFor looks at has changed.
@@ -41,6 +42,7 @@ func (s *socket) review() {
 		return
 	}
 	h := s.searching()
+	s.reviewBacklog(h) // first, or Close could return between the two counts
 	next := s.waitsFor()
 	s.listener.recount(h.wait, next)
 	h.wait = next
@@ -105,7 +107,11 @@ func (l *Listener) recount(from, to wait) {
 
 // expectsLocked reports whether a closed listener's Accept has a socket to return, or to wait for.
 func (l *Listener) expectsLocked() bool {
-	return l.queue.Len()+l.waits[forVerdict]+l.waits[forAnyWorker]+l.waits[forThisWorker] > 0
+	return l.holdsUpCloseLocked() || l.queue.Len()+l.waits[forThisWorker] > 0
+}
+
+func (l *Listener) holdsUpCloseLocked() bool {
+	return l.waits[forVerdict]+l.waits[forAnyWorker] > 0 || l.awaitsWritesLocked()
 }
 
 // AwaitReturn is part of [Stoppable].

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewater/relay/relaytest"
 )
 
+// A crash loses any backlog. What a move took from a Write outlives an orderly exit: see orderly_test.go.
 func TestAllThatACrashedWorkerHadWrittenIsDelivered(t *testing.T) {
 	bug := testkit.KnownBug(t, "V13b")
 	f := relaytest.New(t)
@@ -30,6 +32,23 @@ func TestAllThatACrashedWorkerHadWrittenIsDelivered(t *testing.T) {
 	_ = worker.Wait()
 	if n, err := io.Copy(io.Discard, client); n+1 < parkedSize {
 		bug.Errorf("the client got %d bytes of %d", n+1, parkedSize)
+		wantError(t, err, unix.ECONNRESET)
+	}
+}
+
+func TestAParkedBacklogOutlivesAnExitWithoutRetire(t *testing.T) {
+	bug := testkit.KnownBug(t, "V13b")
+	_, worker, client, step := startLeaver(t, "closed backlog")
+	check(t, client.tcp.SetReadBuffer(128<<10))
+	step()
+	exited := background(worker.Wait)
+	select {
+	case err := <-exited:
+		check(t, err)
+	case <-time.After(10 * time.Second): // it waits for the client, as it should
+	}
+	if n, err := io.Copy(io.Discard, client); n < parkedSize {
+		bug.Errorf("the client got %d bytes of %d", n, parkedSize)
 		wantError(t, err, unix.ECONNRESET)
 	}
 }

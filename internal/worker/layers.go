@@ -59,7 +59,10 @@ type Stoppable interface {
 	// AwaitDelivery waits while the clients of closed connections are taking their last bytes.
 	// It gives up on a client when TCP does, or after Linger.
 	AwaitDelivery()
-	// AwaitBacklogs is called after Close. It waits, until ctx ends, while a closed connection has output that an exit would lose.
+	// DelegateBacklogs says that the caller will use AwaitBacklogs, so Close and Accept need not wait for any.
+	DelegateBacklogs()
+	// AwaitBacklogs is called after Close. It waits, until ctx ends, while an exit would lose
+	// the output of a closed connection, or of a Write that a move took over.
 	AwaitBacklogs(ctx context.Context)
 }
 

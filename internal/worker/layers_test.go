@@ -52,10 +52,15 @@ type peer struct {
 // greet does the handshakes, for which somebody must have called Accept.
 func (p pile) greet(t *testing.T, tcp *net.TCPConn) peer {
 	t.Helper()
+	_, config := layertest.Configs()
+	return p.greetWith(t, tcp, config)
+}
+
+func (p pile) greetWith(t *testing.T, tcp *net.TCPConn, config *tls.Config) peer {
+	t.Helper()
 	check(t, tcp.SetDeadline(inAMinute()))
 	c := peer{tcp, p, tcp}
 	if p.tls {
-		_, config := layertest.Configs()
 		secure := tls.Client(tcp, config)
 		check(t, secure.Handshake())
 		c.Conn = secure

@@ -4,7 +4,6 @@ package worker
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,9 +15,12 @@ import (
 // linger is how long to wait for a client to close its own half, as Linux does.
 func (c *Config) linger() time.Duration { return cmp.Or(c.Linger, time.Minute) }
 
-// stall is how long to wait for a client to take more. A steady reader shows no progress until it
-// has freed much of its buffer, which can take minutes. This is as long as TCP waits for a silent one.
-func (c *Config) stall() time.Duration { return cmp.Or(c.Linger, 15*time.Minute) }
+// maxStall is as long as TCP waits for a silent client. A steady reader shows no
+// progress until it has freed much of its buffer, which can take minutes.
+const maxStall = 15 * time.Minute
+
+// stall is how long to wait for a client to take more.
+func (c *Config) stall() time.Duration { return cmp.Or(c.Linger, maxStall) }
 
 // maxDeliveryLook is how late the library may notice that a client has had its last byte.
 const maxDeliveryLook = time.Second
@@ -101,23 +103,6 @@ func (s *socket) refuseInput() {
 func (l *Listener) AwaitDelivery() {
 	for _, s := range l.held() {
 		s.awaitDelivery()
-	}
-}
-
-// AwaitBacklogs is part of [Stoppable].
-func (l *Listener) AwaitBacklogs(ctx context.Context) {
-	for _, s := range l.held() {
-		stop := context.AfterFunc(ctx, func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.vacated.Broadcast()
-		})
-		s.mu.Lock()
-		for ctx.Err() == nil && s.closed && s.state != gone && len(s.unflushed) > 0 {
-			s.vacated.Wait()
-		}
-		s.mu.Unlock()
-		stop()
 	}
 }
 

@@ -79,6 +79,9 @@ type Listener struct {
 	reaches  *bool          // see SetReachesBackend
 	cutOffAt time.Time      // when a connection last ended as it arrived
 	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
+
+	writes    int  // that moves took over, and that hold up its exit (exit.go)
+	delegated bool // see DelegateBacklogs
 }
 
 func newListener(config Config, file *os.File, addr *net.TCPAddr, beacon *workerlink.Beacon, poller *poll.Poller) *Listener {

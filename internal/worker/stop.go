@@ -41,7 +41,7 @@ func (l *Listener) awaitEmpty(ctx context.Context) {
 }
 
 // Close starts no move of a connection that is being served: if that failed, there might be
-// no Accept to come back to. It waits for the others to find a home (home.go).
+// no Accept to come back to. It waits for the others to find a home (home.go), and for the Writes that moves took over (exit.go).
 func (l *Listener) Close() error {
 	first := l.advance(closingDown)
 	if first {
@@ -53,7 +53,7 @@ func (l *Listener) Close() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.phase != closed || l.waits[forVerdict]+l.waits[forAnyWorker] > 0 {
+	for l.phase != closed || l.holdsUpCloseLocked() {
 		l.changed.Wait()
 	}
 	if !first {

@@ -41,6 +41,12 @@ func (w wrapped) AwaitDelivery() {
 	}
 }
 
+func (w wrapped) DelegateBacklogs() {
+	for _, l := range w.beneath() {
+		l.DelegateBacklogs()
+	}
+}
+
 func (w wrapped) AwaitBacklogs(ctx context.Context) {
 	for _, l := range w.beneath() {
 		l.AwaitBacklogs(ctx)
