@@ -295,6 +295,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [V10: a half-closed client's response was cut after 15 s](V10-a-fin-and-a-pause.md)
 - [V11: messages after a close frame were acknowledged and dropped](V11-after-the-close-frame.md)
 - [V12: a client that never stopped reading was reset](V12-a-steady-reader.md)
+- [V13b: an orderly exit lost what a move had taken from a `Write`](V13b-an-orderly-exit-lost-a-write.md)
 - [V13: after a move, `Shutdown` returned with responses unsent](V13-shutdown-forgot-a-backlog.md)
 - [V14: a reboot that cannot drain](V14-a-reboot-that-cannot-drain.md)
 - [V15: a roll refilled a host that was about to reboot](V15-a-host-that-is-about-to-reboot.md)

@@ -21,4 +21,4 @@ The test runs in all three ways.
 So with clients and no other worker, a stop waits. A tester found that one idle client at the host's own address then kept the packaged echo from ever stopping.
 So after 30 s the echo closes each client once it has been answered in full and is quiet, and then exits (`TestALoneWorkerExitsOnceItOwesNothing`).
 
-A program that exits without `Retire` or `Shutdown`, or though one has failed, is a crash: its clients are reset. No process is left to send the rest.
+A program that exits without `Retire`, `Shutdown` or [`Close`](V13b-an-orderly-exit-lost-a-write.md), or though one has failed, is a crash: its clients are reset. No process is left to send the rest.

@@ -22,3 +22,5 @@ The refusal of a client that has half-closed is not counted.
 **That rest cannot be fixed.** A stream carries on only through its handler, and Relay can reach that only through the server's middleware, which puts the user in its context.
 So once the middleware refuses, no host can serve it, and an aborted move meets the same refusal on the source. The stream could only have stayed, if Relay had known before it stopped the handler.
 To know, it must run the middleware, which spends a token that is good once; and one that passes may still expire before the move. `TestAStreamOutlivesItsToken` is expected to fail.
+
+There is since [a design](../decisions/a-stream-is-admitted-before-the-vote.md) that would keep such a stream on its source. It is not built.

@@ -17,6 +17,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A slow store gets less work](a-slow-store.md)
 - [A slow worker](a-slow-worker.md)
 - [A smaller gate](a-smaller-gate.md)
+- [A stream could be admitted before the vote](a-stream-is-admitted-before-the-vote.md)
 - [Balancing](balancing.md)
 - [The bench's workload](bench-workload.md)
 - [A gateway has buckets only while it can serve every port](buckets-only-while-it-can-serve.md)
