@@ -37,6 +37,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [The fifteenth check of the promises, and its testers](promise-check-15.md)
 - [The list of promises, with the ninth check's verdicts](promise-list-verdicts.md)
 - [Every timer and size limit in `proxy/`](proxy-limits.md)
+- [Trying to break receipts and lending](receipts-and-lending.md)
 - [Restored tests](restored-tests.md)
 - [Testers](testers.md)
 - [Three clean hosts](three-clean-hosts.md)

@@ -35,6 +35,18 @@ var graces = map[handoff.Health]time.Duration{
 	handoff.NoWorker: lendAfter, handoff.Lost: lendAfterLoss, handoff.Leaving: 0,
 }
 
+// HaveRoom reports whether borrowers could take a lender's clients of the ports that it still serves, and a quarter more.
+// Otherwise a loan for one port would leave another port's new clients with a full gateway, which can give nothing back.
+// The lender has own connections in all. Gateways that share its fault, and may lend at the same moment, have alike.
+func HaveRoom(room, clients map[uint16]int, own, alike int) bool {
+	for port, n := range clients {
+		if n += n * alike / max(own, 1); room[port] < n+n/4 {
+			return false
+		}
+	}
+	return true
+}
+
 // A Step is what a [Lender] says to do.
 type Step uint8
 

@@ -40,6 +40,8 @@ func (h Health) Deserted() bool { return h >= NoWorker }
 type Condition struct {
 	Health   Health
 	Services []Demand
+	// Clients has, for each port that it can still serve, the room that its connections take. A loan moves those too.
+	Clients map[uint16]int
 }
 
 // A pastService is one that the gateway has listened for, with no more in its Demand than a client would see.
@@ -117,7 +119,7 @@ func (n *Node) missesWatch(w *worker) bool {
 func (n *Node) Condition() (c Condition) {
 	note := func(h Health, services ...Demand) {
 		if h > c.Health {
-			c = Condition{h, services}
+			c = Condition{Health: h, Services: services}
 		} else if h == c.Health && h != Well {
 			c.Services = append(c.Services, services...)
 		}
@@ -142,7 +144,20 @@ func (n *Node) Condition() (c Condition) {
 			note(Leaving, Demand{Port: w.port})
 		}
 	}
+	if c.Health > Ailing {
+		c.Clients = n.clientsOfServedPorts()
+	}
 	return c
+}
+
+func (n *Node) clientsOfServedPorts() map[uint16]int {
+	clients := map[uint16]int{}
+	for _, w := range n.workers {
+		if room, _ := n.roomFor(Demand{Port: w.port}, n.missesWatch); room > 0 && w.conns > 0 && !w.stationary {
+			clients[w.port] += w.conns
+		}
+	}
+	return clients
 }
 
 func (n *Node) healthOf(s pastService) Health {

@@ -71,6 +71,15 @@ func TestAGatewayKnowsWhichPortItCannotServe(t *testing.T) {
 	}
 }
 
+func TestAConditionCountsTheClientsOfPortsThatAreStillServed(t *testing.T) {
+	for leaving, want := range map[WorkerID]int{2: 0, 3: 1} {
+		n := withTwoServices()
+		if n.Step(0, Retiring{Worker: leaving}); n.Condition().Clients[vip.Port()] != want {
+			t.Errorf("once worker %d has retired its condition is %+v", leaving, n.Condition())
+		}
+	}
+}
+
 func TestAGatewayWithNoBucketsForgetsAServiceThatHasLongBeenGone(t *testing.T) {
 	n := newNode(0)
 	n.Step(0, ServedBefore{Ports: []uint16{otherPort}})

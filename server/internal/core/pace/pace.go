@@ -93,6 +93,9 @@ func SpreadOver(begun time.Time, within time.Duration, total int) *Pace {
 	return &Pace{begun: begun, earliest: after(0), latest: after(late), overdue: after(late + within/20)}
 }
 
+// Drop makes every handoff due at once, even in a burst. The operation becomes overdue no sooner.
+func (p *Pace) Drop() { p.earliest, p.latest = schedule{}, schedule{} }
+
 // Size is how much the next handoff should weigh, if its pieces are like this one.
 func (p *Pace) Size(now time.Time, piece placement.Batch) int {
 	size := p.terms(now).size * piece.Weight() / p.window.cost(piece)

@@ -54,3 +54,13 @@ func TestADrainThatHasToLeaveAPortUnservedSaysSo(t *testing.T) {
 	}
 	expectOn(f, f.Gateways[1], conns)
 }
+
+func TestASlowDrainDropsItsPaceOnceItsGatewayCannotServe(t *testing.T) {
+	f, conns := start(t, 2)
+	drained := make(chan error, 1)
+	go func() { drained <- f.Admin().Drain(t.Context(), "gw1", 24*time.Hour, ignore) }()
+	f.Gateways[0].Worker().ReachBackends(false)
+	awaitBuckets(t, f, "gw1", func(n int) bool { return n == 0 })
+	check(t, <-drained)
+	expectOn(f, f.Gateways[1], conns)
+}

@@ -36,13 +36,16 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		c, buckets := d.gateway.Condition() // even if it is drained, since that is what watches its workers
 		// After a drain, it is for the operator to fill it.
 		last := d.lastDrain.Load()
-		draining := d.drainBegun.Swap(false) || last != nil && !last.finished()
-		if draining || mode != fleet.Serving {
+		begins, draining := d.drainBegun.Swap(false), last != nil && !last.finished()
+		if begins || draining || mode != fleet.Serving {
 			notes.SetLent(nil)
 		}
-		if draining || mode == fleet.Drained {
+		if begins || draining && last.within == 0 || mode == fleet.Drained {
 			lender = balance.Lender{}
 			continue
+		}
+		if draining {
+			c.Clients = nil // they are to move anyway
 		}
 		lent := notes.Lent()
 		step := lender.Step(time.Since(begun), c.Health, buckets > 0, len(lent) > 0)
@@ -55,6 +58,8 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		case balance.Lend:
 			if to := d.borrowers(ctx, c); len(to) == 0 {
 				lender.FoundNone(time.Since(begun), len(d.gateway.Known()))
+			} else if draining && lender.Found(time.Since(begun)) {
+				last.dropPace(describe(c))
 			} else if !d.busy() && lender.Found(time.Since(begun)) { // or it would ask back what a command has moved
 				d.lend(ctx, notes, c, to)
 			}
@@ -69,6 +74,13 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		case balance.Forget:
 			notes.SetLent(nil)
 		}
+	}
+}
+
+// dropPace stands for a loan during a drain that is spread over a time. That port's clients cannot wait for their turn.
+func (op *Operation) dropPace(why string) {
+	if !op.unpaced.Swap(true) {
+		op.log.Warn("the drain goes on with no pace, since the gateway " + why)
 	}
 }
 
@@ -95,9 +107,11 @@ func (d *Drainer) borrowers(ctx context.Context, c handoff.Condition) []placemen
 		may = func(p steering.Peer) bool { return !d.isCutter(p) }
 	}
 	well := slices.DeleteFunc(found.targets, func(t placement.Target) bool { return t.Trouble.Given() || clients > 0 && !may(t.Peer) })
+	asked := connsOf(well)
 	if len(c.Services) > 0 {
 		well = d.thatServe(ctx, well, c.Services)
 	}
+	alike := max(asked-connsOf(well), 0) // these are on gateways that share its fault
 	well, _ = placement.Record{}.Choose(well)
 	room := 0
 	for _, t := range well {
@@ -106,7 +120,33 @@ func (d *Drainer) borrowers(ctx context.Context, c handoff.Condition) []placemen
 	if c.Health == handoff.Full && room < clients { // they would be full next
 		return nil
 	}
+	if len(c.Clients) > 0 && !balance.HaveRoom(d.roomByPort(ctx, well), c.Clients, clients, alike) {
+		return nil
+	}
 	return well
+}
+
+func connsOf(targets []placement.Target) (sum int) {
+	for _, t := range targets {
+		sum += t.Conns
+	}
+	return sum
+}
+
+// roomByPort adds up the targets' room. One that does not answer has none.
+func (d *Drainer) roomByPort(ctx context.Context, targets []placement.Target) map[uint16]int {
+	each, sum := make([]map[uint16]int, len(targets)), map[uint16]int{}
+	var asking sync.WaitGroup
+	for i, t := range targets {
+		asking.Go(func() { each[i], _ = d.gateway.Room(ctx, fleet.Gateway{Peer: t.Peer}) })
+	}
+	asking.Wait()
+	for _, room := range each {
+		for port, n := range room {
+			sum[port] += n
+		}
+	}
+	return sum
 }
 
 // thatServe asks the targets about some services, and returns the answers of those that serve any.

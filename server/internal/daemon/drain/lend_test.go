@@ -80,3 +80,46 @@ func TestNewClientsWaitThoughTheWorkerCrashedBeforeItWasSeen(t *testing.T) {
 		}
 	})
 }
+
+// A crowdedGateway has lost a small service, and has 400 clients of a large one. So has each other gateway.
+type crowdedGateway struct {
+	workerlessGateway
+	room    int  // of each other, for the large service
+	onlyOne bool // of them still has the small one
+}
+
+func (*crowdedGateway) Loads() []steering.Load { return []steering.Load{{Conns: 400}} }
+
+func (g *crowdedGateway) Room(context.Context, fleet.Gateway) (map[uint16]int, error) {
+	return map[uint16]int{443: g.room, 8443: 1}, nil
+}
+
+func (*crowdedGateway) Probe(_ context.Context, other fleet.Gateway) (placement.Target, error) {
+	return placement.Target{Peer: other.Peer, Conns: 400}, nil
+}
+
+func (g *crowdedGateway) ProbeFor(ctx context.Context, other fleet.Gateway, _ []handoff.Demand) (placement.Target, error) {
+	t, err := g.Probe(ctx, other)
+	if !g.onlyOne || other.Addr == targets[0].Peer.Addr {
+		t.Room = 1
+	}
+	return t, err
+}
+
+func TestALoanForOnePortFillsNoOther(t *testing.T) {
+	lost := handoff.Condition{Health: handoff.Lost, Services: []handoff.Demand{{Port: 8443}}, Clients: map[uint16]int{443: 400}}
+	all := len(targets)
+	for name, c := range map[string]struct {
+		gateway crowdedGateway
+		want    int
+	}{
+		"the others have room together":      {crowdedGateway{room: 600 / all}, all},
+		"they would be full":                 {crowdedGateway{room: 400 / all}, 0},
+		"one has room for this lender alone": {crowdedGateway{room: 600, onlyOne: true}, 0},
+		"one has room for every lender":      {crowdedGateway{room: 600 * all, onlyOne: true}, 1},
+	} {
+		if to := (&Drainer{gateway: &c.gateway}).borrowers(t.Context(), lost); len(to) != c.want {
+			t.Errorf("%s: it found %d borrowers, want %d", name, len(to), c.want)
+		}
+	}
+}

@@ -57,7 +57,9 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 	var gaveWayAt time.Time
 	for shut := true; ; {
 		op.updateCredit(pacer, shut)
-		shut = false
+		if shut = false; op.unpaced.Load() {
+			pacer.Drop()
+		}
 		var again <-chan time.Time
 		var stop <-chan struct{}
 		if more := ctx.Err() == nil && plan.remains() && (op.cutOff == nil || op.isLastChance()); !more && running == 0 {
@@ -75,7 +77,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 			if gaveWayAt = cmp.Or(gaveWayAt, now); why != nil && now.Sub(gaveWayAt) > noticeable {
 				op.waitFor(why...)
 			}
-			again, stop, shut = time.After(rest), ctx.Done(), len(why) > 0 && why[0].why == awaitingReceipts
+			again, stop, shut = time.After(min(rest, healthInterval)), ctx.Done(), len(why) > 0 && why[0].why == awaitingReceipts
 		}
 		select {
 		case <-again:
