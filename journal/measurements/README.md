@@ -9,6 +9,7 @@ These are runs of past builds. [The documents](../../docs/measurements.md) have 
 - [Four ways to empty a gateway](comparison/README.md)
 - [What removing the causes cost a drain](cost-of-the-causes.md)
 - [What the fixes cost a drain](cost-of-the-fixes.md)
+- [The figures that were published with 0.2.0](figures-up-to-0.2.0.md)
 - [500 gateways on separate machines](five-hundred-on-separate-machines.md)
 - [The speed of each interface](interfaces.md)
 - [Rolling 500 gateways on one machine](scale.md)
@@ -19,4 +20,5 @@ These are runs of past builds. [The documents](../../docs/measurements.md) have 
 - [The speed targets, measured](targets.md)
 - [The speed targets, on the harder load](targets-2.md)
 - [The speed targets, after cheaper serving and cheaper moves](targets-3.md)
+- [What receipts and lending cost a drain](what-receipts-and-lending-cost.md)
 - [What the later fixes cost a drain](what-the-later-fixes-cost.md)

@@ -47,7 +47,7 @@ func TestADrainThatMayEvictGivesUpAnOpenPortsHandshake(t *testing.T) {
 func TestADrainWaitsForAnOpenPortsCookieOrCountsIt(t *testing.T) {
 	f := startOnOne(t, appPort)
 	f.setCookies("2")
-	ln := f.listenAs(alice, "gw1", fmt.Sprint(":", appPort))
+	ln := f.listenOnBoth()
 	f.run("client1", strings.ReplaceAll(dropFinalAcks, "7000", fmt.Sprint(appPort)), "nft", "-f", "-")
 	f.dialApp(0, net.Dialer{KeepAlive: -1})
 	f.MustRelay("drain", "gw1", "--detach")
