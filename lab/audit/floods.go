@@ -52,7 +52,7 @@ func floodForgets(r *round) {
 	r.expect("audit", forgotten > 0, "the flood made gw1 forget no handshake")
 	r.remark("%d handshakes forgotten", forgotten)
 	time.Sleep(12 * sec) // the flood's own have had their time
-	r.undrainOthers() // no sooner, or gw1 would lend them its buckets
+	r.undrainOthers()    // no sooner, or gw1 would lend them its buckets
 	var drain sync.WaitGroup
 	drain.Go(func() { r.mustPowerOff("Q8", "gw1", "clients that a flood had hidden", aLimit) })
 	r.persist("Q8", "moving the buckets", func() bool {

@@ -12,11 +12,11 @@ import (
 
 const noBackend = "port 7000 reaches none of its backends"
 
-func awaitBuckets(t *testing.T, f *agenttest.Fleet, name string, want func(int) bool) {
+func awaitBuckets(t *testing.T, f *agenttest.Fleet, want func(int) bool) {
 	t.Helper()
 	f.Eventually(func() error {
-		if has := bucketsOf(t, f, name); !want(has) {
-			return fmt.Errorf("%s has %d buckets", name, has)
+		if has := bucketsOf(t, f, "gw1"); !want(has) {
+			return fmt.Errorf("%s has %d buckets", "gw1", has)
 		}
 		return nil
 	})
@@ -26,7 +26,7 @@ func TestAGatewayLendsItsBucketsWhileItReachesNoBackend(t *testing.T) {
 	f, conns := start(t, 2)
 	had := bucketsOf(t, f, "gw1")
 	f.Gateways[0].Worker().ReachBackends(false)
-	awaitBuckets(t, f, "gw1", func(n int) bool { return n == 0 })
+	awaitBuckets(t, f, func(n int) bool { return n == 0 })
 	expectOn(f, f.Gateways[1], conns)
 
 	report, err := f.Admin().DryRun(t.Context(), "gw2", nil)
@@ -34,7 +34,7 @@ func TestAGatewayLendsItsBucketsWhileItReachesNoBackend(t *testing.T) {
 		t.Errorf("the dry run: %+v", report)
 	}
 	f.Gateways[0].Worker().ReachBackends(true)
-	awaitBuckets(t, f, "gw1", func(n int) bool { return n == had })
+	awaitBuckets(t, f, func(n int) bool { return n == had })
 	expectOn(f, f.Gateways[0], conns)
 }
 
@@ -42,7 +42,7 @@ func TestAFullGatewayGivesUpSomeOfItsClients(t *testing.T) {
 	f, _ := start(t, 2)
 	had := bucketsOf(t, f, "gw1")
 	f.Gateways[0].Worker().FillLocally()
-	awaitBuckets(t, f, "gw1", func(n int) bool { return n < had })
+	awaitBuckets(t, f, func(n int) bool { return n < had })
 }
 
 func TestADrainThatHasToLeaveAPortUnservedSaysSo(t *testing.T) {
@@ -60,7 +60,7 @@ func TestASlowDrainDropsItsPaceOnceItsGatewayCannotServe(t *testing.T) {
 	drained := make(chan error, 1)
 	go func() { drained <- f.Admin().Drain(t.Context(), "gw1", 24*time.Hour, ignore) }()
 	f.Gateways[0].Worker().ReachBackends(false)
-	awaitBuckets(t, f, "gw1", func(n int) bool { return n == 0 })
+	awaitBuckets(t, f, func(n int) bool { return n == 0 })
 	check(t, <-drained)
 	expectOn(f, f.Gateways[1], conns)
 }
