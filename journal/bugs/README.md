@@ -279,6 +279,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [T26: a gateway was down just after its restart](T26-down-just-after-a-restart.md)
 - [T27: the quiet fleets and a guest were starved](T27-two-starved-harnesses.md)
 - [T28 and T29: a test that hung, and a reset after both FINs](T28-a-hang-and-a-late-reset.md)
+- [T30: two tests' set-ups lacked a server that a drain now needs](T30-two-set-ups-that-lacked-a-server.md)
+- [T31: a probe drew no answer in a guest with Linux 6.1](T31-a-probe-that-drew-no-answer.md)
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
 - [U3: clients wait for seconds in the roll of 500](U3-the-roll-of-500.md)
 - [U4: the audit starved its own clients](U4-the-audit-starved-itself.md)

@@ -27,7 +27,8 @@ until ss -Hltn sport = :7022 | grep -q .; do sleep 1; done
 func TestPairsMoveToAndFromTheOldestKernel(t *testing.T) {
 	t.Parallel()
 	u := &upgrade{Fleet: labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, EchoOnly: true, Edge: true}), t: t}
-	u.startEchoBackend()
+	u.startEchoBackend(":7001")
+	u.startEchoBackend(":7020") // no client uses it, but a target must reach a backend for each of the source's ports
 	u.MustRelay("drain", inGuest)
 	u.guest = replaceWithGuest(t, u.Fleet, inGuest, fetch(t, oldest))
 	backbone := fabric.Port{Zone: fabric.Services, Number: 1}.Addrs()
@@ -59,10 +60,10 @@ func TestPairsMoveToAndFromTheOldestKernel(t *testing.T) {
 	fromGuest.Check()
 }
 
-func (u *upgrade) startEchoBackend() {
+func (u *upgrade) startEchoBackend(addr string) {
 	var ln net.Listener
 	check(u.t, u.Enter("backbone", func() (err error) {
-		ln, err = net.Listen("tcp", ":7001")
+		ln, err = net.Listen("tcp", addr)
 		return err
 	}))
 	u.t.Cleanup(func() { _ = ln.Close() })

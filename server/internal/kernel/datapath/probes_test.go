@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gopacket/gopacket/layers"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -23,7 +24,22 @@ func (f *fleet) shutWindow(t *testing.T, flow steering.Flow) (ended chan error) 
 	must(t, c.SetReadBuffer(128<<10))
 	go func() { _, err := server.Write(make([]byte, 16<<20)); ended <- err }()
 	await(t, "a full window", func() bool { return strings.Contains(f.gateway.Run("ss", "-tonH"), "persist") })
+	await(t, "the gate's note of a shut window", func() bool { return f.knowsShutWindow(t, server) })
 	return ended
+}
+
+// knowsShutWindow reports whether the socket's next segment will be a probe, and the gate will take it for one.
+// The socket's timer alone shows neither: it also runs while the window is only small.
+func (f *fleet) knowsShutWindow(t *testing.T, c *net.TCPConn) (known bool) {
+	raw, err := c.SyscallConn()
+	must(t, err)
+	must(t, raw.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO)
+		must(t, err)
+		var edge uint32
+		known = info.Snd_wnd == 0 && info.Unacked == 0 && f.gate.objects.ShutWindows.Lookup(uint32(fd), &edge) == nil
+	}))
+	return known
 }
 
 // No daemon runs. Each probe finds the lease lapsed, and the lease that it asks for lapses before the next.
@@ -57,6 +73,7 @@ func TestAClientAnswersAProbeThatTheGateMadeOfAnEcho(t *testing.T) {
 		lapse(f.gate)
 		before := counters(t, f.gate)
 		fenced, delivered := before["fenced_no_lease"], before["delivered"]
+		defer func() { t.Log("before:", before, "after:", counters(t, f.gate), f.gateway.Run("ss", "-toinH")) }()
 		// The lease stays lapsed until a probe has met it, since probes are few and back off.
 		await(t, "a probe, and its answer", func() bool {
 			now := counters(t, f.gate)
