@@ -21,7 +21,7 @@ var needs = []struct {
 	// These judge the promises about time.
 	{regexp.MustCompile(`^timed/`), runtime.NumCPU()},
 	// It boots a guest on each core.
-	{regexp.MustCompile(`^kernels/TestSuites$`), 8},
+	{regexp.MustCompile(`^kernels/TestSuites$`), 12},
 	// A guest that serves clients has a thread for each of its processors, and a lab beside it.
 	{regexp.MustCompile(`^kernels/Test(UpgradingTheKernel|Pairs|Upkeep)`), 8},
 	// These load their fleets, and judge stalls.

@@ -10,8 +10,8 @@ import (
 // What this build speaks.
 var (
 	// Wire is all that passes between nodes: calls, snapshots, the tunnel and the signals.
-	// Versions 2 and 3 only add to 1. A fleet that is at either keeps out the builds that lack those additions.
-	Wire = Span{Of: "the wire protocol", Oldest: 1, Newest: 3}
+	// Later versions only add to 1. A fleet that is at one of them keeps out the builds that lack those additions.
+	Wire = Span{Of: "the wire protocol", Oldest: 1, Newest: 4}
 	// Records are the keys and values in the store.
 	Records = Span{Of: "the store's records", Oldest: 1, Newest: 1}
 	// Worker is the protocol between an agent and its workers.
