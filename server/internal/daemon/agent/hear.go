@@ -21,8 +21,6 @@ const maxHeard = 128
 // maxUnmovable bounds what one user can make its agent remember of sockets that never move.
 const maxUnmovable = 1 << 18
 
-var errAnotherSocket = errors.New("its worker lent another socket")
-
 // A reader reads one worker's link. It runs outside the loop, and takes
 // nothing on trust that the kernel can be asked.
 type reader struct {
@@ -31,6 +29,9 @@ type reader struct {
 	retiring bool
 	heard    []task    // and not yet passed to the loop
 	legs     []*socket // of the next Yielded or Suspended
+
+	batch     *answers // the last in heard, while that has batchEnds tasks
+	batchEnds int
 
 	share    *share
 	tab      workerlink.Tab
@@ -47,8 +48,8 @@ func (s *reader) hearAll(w *worker) error {
 	s.ops.errands.await(s.mail.ctx, w.uid, maxErrands)
 	defer s.passOn()
 	defer s.settle(w)
-	for {
-		if err := s.hear(w); err != nil || len(s.heard) == maxHeard || !w.link.Buffered() {
+	for n := 1; ; n++ {
+		if err := s.hear(w); err != nil || n == maxHeard || !w.link.Buffered() {
 			return err
 		}
 	}
@@ -58,10 +59,24 @@ func (s *reader) post(ev handoff.Event) {
 	s.heard = append(s.heard, task{run: func(l *loop) { l.step(ev) }})
 }
 
+// gather adds an answer to the batch that was heard last, or begins another.
+func (s *reader) gather(w *worker, id uint64, a answer) {
+	if s.batch == nil || s.batchEnds != len(s.heard) || s.batch.handoff != handoff.ID(id) {
+		batch := &answers{from: w, handoff: handoff.ID(id)}
+		s.heard = append(s.heard, task{run: func(l *loop) { l.hearAnswers(*batch) }, abandon: func() {
+			for _, a := range batch.all {
+				s.ops.letGo(a.lent)
+			}
+		}})
+		s.batch, s.batchEnds = batch, len(s.heard)
+	}
+	s.batch.all = append(s.batch.all, a)
+}
+
 func (s *reader) passOn() {
 	if len(s.heard) > 0 {
 		s.mail.sendAll(s.heard)
-		s.heard = nil
+		s.heard, s.batch = nil, nil
 	}
 }
 
@@ -103,15 +118,20 @@ func (s *reader) hear(w *worker) error {
 		s.post(handoff.Abandoned{Worker: w.id, Socket: socketID(w.port, body.Abandoned.Socket), Arrived: body.Abandoned.Arrived})
 	case *workerlink.Message_Adopted:
 		s.standIn(w, true)
-		s.post(handoff.Answered{Loan: w.loan(body.Adopted.Handoff, body.Adopted.Socket)})
+		s.gather(w, body.Adopted.Handoff, answer{socket: socketID(w.port, body.Adopted.Socket)})
 	case *workerlink.Message_Declined:
-		s.heard = append(s.heard, task{run: func(l *loop) { l.hearDeclined(w, body.Declined) }})
+		if d := body.Declined; d.Socket == 0 || d.GivenUp {
+			s.heard = append(s.heard, task{run: func(l *loop) { l.hearDeclined(w, d) }})
+		} else {
+			s.gather(w, d.Handoff, answer{socket: socketID(w.port, d.Socket), declined: declinedBecause(d.Reason)})
+		}
 	case *workerlink.Message_Dial:
 		return s.hearDial(w, body.Dial)
 	case *workerlink.Message_Leg:
 		return s.hearLeg(w, body.Leg, fd)
 	case *workerlink.Message_Yielded:
-		s.hearYielded(w, body.Yielded, fd)
+		lent := s.withLegs(&socket{id: socketID(w.port, body.Yielded.Socket), fd: fd, user: w.uid, cargo: body.Yielded.Cargo})
+		s.gather(w, body.Yielded.Handoff, s.borrowGroup(w, lent))
 	case *workerlink.Message_Suspended:
 		return s.hearSuspended(w, body.Suspended, fd)
 	default:
@@ -145,84 +165,6 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 		s.post(handoff.Occupied{Worker: w.id, By: 1})
 	}
 	return nil
-}
-
-func (s *reader) hearYielded(w *worker, y *workerlink.Yielded, fd int) {
-	lent := s.withLegs(&socket{id: socketID(w.port, y.Socket), fd: fd, user: w.uid, cargo: y.Cargo})
-	answer := handoff.Answered{Loan: w.loan(y.Handoff, y.Socket)}
-	group := lent.group()
-	var err error
-	for i, m := range group {
-		var size int
-		if size, err = s.borrow(w, m); err != nil {
-			for _, earlier := range group[:i] {
-				s.ops.repair.Unsuspend(earlier.fd)
-			}
-			s.ops.close(lent)
-			break
-		}
-		answer.Size += size
-	}
-	owner := owner{w.user, w.uid}
-	if err == nil && w.uid == root {
-		owner = s.ops.users.withID(s.ops.fds.Owner(fd)) // it may have been standing in for another
-	}
-
-	s.heard = append(s.heard, task{abandon: func() { s.ops.letGo(lent) }, run: func(l *loop) {
-		sock := l.borrowed[keyOf(answer.Loan)]
-		if sock == nil || sock.lender != w.id || sock.fd != workerlink.NoFD {
-			s.ops.letGo(lent) // too late, and its verdict has been sent
-			return
-		}
-		asked := sock.group()
-		if err == nil {
-			err = compareGroups(asked, group)
-		}
-		if answer.Declined = socketTrouble(err); err != nil {
-			s.ops.letGo(lent)
-			asked = nil
-		}
-		for i, m := range asked {
-			m.fd, m.user, m.owner, m.cargo = group[i].fd, w.uid, owner, group[i].cargo
-			// With a backlog its SO_LINGER is its worker's, and must be there even if the next dies before it can set that.
-			if m.cargo.GetUntouched() && len(m.cargo.GetUnflushed()) == 0 && !s.layout.IsLeg(m.flow) {
-				m.inherited = w.inherited
-			}
-		}
-		l.step(answer)
-	}})
-}
-
-// borrow checks one socket that w has lent, finds its flow and its size, and suspends its timeouts.
-func (s *reader) borrow(w *worker, m *socket) (size int, err error) {
-	identity, err := s.identify(m.fd, m.cargo)
-	if err = cmp.Or(s.ops.fds.CheckNamespace(m.fd), err); err == nil {
-		err = s.guardBinds(w, m.fd)
-	}
-	switch size = proto.Size(m.cargo); {
-	case err != nil:
-		return 0, err
-	case identity.Cookie != cookieOf(m.id):
-		return 0, errAnotherSocket
-	case size > workerlink.MaxMessage-maxTicket:
-		return 0, errors.New("its cargo is too big to pass on")
-	}
-	m.flow = steering.NewFlow(identity.Remote, identity.Local)
-	return size + identity.Queued, s.ops.repair.Suspend(m.fd)
-}
-
-// identify lets a worker lend a socket that has ended, unless it is about to close that itself.
-func (s *reader) identify(fd int, cargo *workerlink.Cargo) (repair.Identity, error) {
-	id, err := s.ops.repair.Inspect(fd)
-	if cargo.GetClosed() && !s.retiring || !errors.Is(err, repair.ErrClosed) {
-		return id, err
-	}
-	var noEnds, noCookie error
-	id.Local, id.Remote, noEnds = s.ops.repair.Ends(fd)
-	if id.Cookie, noCookie = s.ops.fds.Cookie(fd); noEnds != nil || noCookie != nil {
-		return id, err
-	}
-	return id, nil
 }
 
 func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error {

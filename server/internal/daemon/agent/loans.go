@@ -23,7 +23,7 @@ func (l *loop) yield(a handoff.Yield) {
 		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: errOverdue})
 		return
 	}
-	l.cork(l.workers[a.Worker]).yield(a.Loan, a.Urgency)
+	l.cork(l.workers[a.Worker]).yield(a.Handoff, a.Urgency, a.Socket)
 }
 
 func (l *loop) restore(a handoff.Restore) {
@@ -72,7 +72,8 @@ func (l *loop) adopt(a handoff.Adopt) {
 			l.ops.fds.Chown(m.fd, cmp.Or(w.uid, s.owner.uid)) // with root it stays its owner's, so that it can go back
 			l.noteAdopted(w, m)
 		}
-		l.cork(w).adopt(a, s)
+		s.service = a.Service
+		l.cork(w).adopt(a.Handoff, s)
 	}
 	for _, m := range group {
 		m.cargo, m.ticket = nil, nil

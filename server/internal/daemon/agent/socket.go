@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -18,14 +19,15 @@ import (
 
 // A socket is a connection that the agent has borrowed, or asked to.
 type socket struct {
-	id     handoff.SocketID
-	legs   []*socket // the rest of its group, if it is the first
-	flow   steering.Flow
-	lender handoff.WorkerID
-	user   uint32 // of the worker that shares it
-	fd     int    // NoFD until it is lent
-	owner  owner
-	cargo  *workerlink.Cargo
+	id      handoff.SocketID
+	legs    []*socket // the rest of its group, if it is the first
+	flow    steering.Flow
+	service netip.AddrPort // its group's, if its client has ended and it is a leg
+	lender  handoff.WorkerID
+	user    uint32 // of the worker that shares it
+	fd      int    // NoFD until it is lent
+	owner   owner
+	cargo   *workerlink.Cargo
 	// inherited is set if its worker says that it has only its listener's options.
 	inherited *repair.Inherited
 

@@ -131,7 +131,7 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 				}
 				l.ops.close(s.socket)
 			})
-			s.worker.release(s.Loan, false)
+			s.worker.release(false, s.Loan)
 		case s.suspended && (s.socket.stopped() || s.socket.any(func(m *socket) bool { return m.endangered }) || s.earlier != nil):
 			// Until then its worker declines to yield it.
 			l.ops.errands.do(s.socket.user, func() { s.awaitEarlier(); l.wakeAndResume(s) })
@@ -213,7 +213,7 @@ func (l *loop) release(a handoff.Release) {
 		} else {
 			l.ops.letGo(s.socket)
 		}
-		s.worker.release(s.Loan, a.Receipt)
+		s.worker.release(a.Receipt, s.Loan)
 	})
 }
 

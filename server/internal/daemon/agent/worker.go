@@ -46,34 +46,44 @@ func (w *worker) send(m *wl.Message, fd int) {
 	}
 }
 
-func (w *worker) yield(l handoff.Loan, u handoff.Urgency) {
-	w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{
-		Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket),
-		Unhurried: u == handoff.Unhurried, Patient: u == handoff.Awaited || u == handoff.Overdue, Overdue: u == handoff.Overdue,
-	}}}, wl.NoFD)
-}
-
-func (w *worker) adopt(a handoff.Adopt, s *socket) {
-	for _, leg := range s.legs {
-		m := legMessage(leg.id, leg.flow)
-		m.Cargo, m.Ticket = leg.cargo, leg.ticket
-		w.send(&wl.Message{Body: &wl.Message_Leg{Leg: m}}, leg.fd)
+func (w *worker) yield(id handoff.ID, u handoff.Urgency, sockets ...handoff.SocketID) {
+	for _, s := range sockets {
+		w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{
+			Handoff: uint64(id), Socket: cookieOf(s),
+			Unhurried: u == handoff.Unhurried, Patient: u == handoff.Awaited || u == handoff.Overdue, Overdue: u == handoff.Overdue,
+		}}}, wl.NoFD)
 	}
-	service, _ := a.Service.MarshalText() // empty if it is zero
-	w.send(&wl.Message{Body: &wl.Message_Adopt{Adopt: &wl.Adopt{
-		Handoff: uint64(a.Handoff), Socket: cookieOf(a.Socket),
-		Client: s.flow.Client.String(), Service: s.flow.Service.String(),
-		Cargo: s.cargo, Ticket: s.ticket, GroupService: string(service),
-	}}}, s.fd)
 }
 
-func (w *worker) resume(v handoff.Verdict) {
-	resume := &wl.Resume{Handoff: uint64(v.Handoff), Socket: cookieOf(v.Socket), Epoch: uint32(v.Epoch)}
-	w.send(&wl.Message{Body: &wl.Message_Resume{Resume: resume}}, wl.NoFD)
+func (w *worker) adopt(id handoff.ID, sockets ...*socket) {
+	for _, s := range sockets {
+		for _, leg := range s.legs {
+			m := legMessage(leg.id, leg.flow)
+			m.Cargo, m.Ticket = leg.cargo, leg.ticket
+			w.send(&wl.Message{Body: &wl.Message_Leg{Leg: m}}, leg.fd)
+		}
+		service, _ := s.service.MarshalText() // empty if it is zero
+		w.send(&wl.Message{Body: &wl.Message_Adopt{Adopt: &wl.Adopt{
+			Handoff: uint64(id), Socket: cookieOf(s.id),
+			Client: s.flow.Client.String(), Service: s.flow.Service.String(),
+			Cargo: s.cargo, Ticket: s.ticket, GroupService: string(service),
+		}}}, s.fd)
+	}
 }
 
-func (w *worker) release(l handoff.Loan, receipt bool) {
-	w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket), Receipt: receipt}}}, wl.NoFD)
+// resume takes verdicts of one handoff.
+func (w *worker) resume(verdicts ...handoff.Verdict) {
+	for _, v := range verdicts {
+		resume := &wl.Resume{Handoff: uint64(v.Handoff), Socket: cookieOf(v.Socket), Epoch: uint32(v.Epoch)}
+		w.send(&wl.Message{Body: &wl.Message_Resume{Resume: resume}}, wl.NoFD)
+	}
+}
+
+// release takes loans of one handoff.
+func (w *worker) release(receipt bool, loans ...handoff.Loan) {
+	for _, l := range loans {
+		w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket), Receipt: receipt}}}, wl.NoFD)
+	}
 }
 
 func (w *worker) passReceipt(p handoff.PassReceipt) {

@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/reason"
+)
+
+// answers are what one worker has said, in one go, to the Yield or the Adopt of one handoff.
+type answers struct {
+	from    *worker
+	handoff handoff.ID
+	all     []answer
+}
+
+// An answer is for one group.
+type answer struct {
+	socket   handoff.SocketID
+	declined reason.Reason
+	lent     *socket // nil unless its worker has yielded it; closed if it is declined too
+	size     int
+	owner    owner
+}
+
+func (l *loop) hearAnswers(as answers) {
+	for _, a := range as.all {
+		loan := handoff.Loan{Handoff: as.handoff, Worker: as.from.id, Socket: a.socket}
+		if a.lent == nil || l.takeLoan(as.from, loan, &a) {
+			l.step(handoff.Answered{Loan: loan, Declined: a.declined, Size: a.size})
+		}
+	}
+}
+
+// takeLoan reports whether the loan was still wanted.
+func (l *loop) takeLoan(w *worker, loan handoff.Loan, a *answer) bool {
+	sock := l.borrowed[keyOf(loan)]
+	if sock == nil || sock.lender != w.id || sock.fd != workerlink.NoFD {
+		l.ops.letGo(a.lent) // too late, and its verdict has been sent
+		return false
+	}
+	if a.lent.fd == workerlink.NoFD {
+		return true
+	}
+	asked, group := sock.group(), a.lent.group()
+	if err := compareGroups(asked, group); err != nil {
+		a.declined = socketTrouble(err)
+		l.ops.letGo(a.lent)
+		return true
+	}
+	for i, m := range asked {
+		m.fd, m.user, m.owner, m.cargo = group[i].fd, w.uid, a.owner, group[i].cargo
+		// With a backlog its SO_LINGER is its worker's, and must be there even if the next dies before it can set that.
+		if m.cargo.GetUntouched() && len(m.cargo.GetUnflushed()) == 0 && !l.layout.IsLeg(m.flow) {
+			m.inherited = w.inherited
+		}
+	}
+	return true
+}
