@@ -9,3 +9,6 @@ The real agent checks at each step whether its gate has retired, and then starts
 
 **The fix:** it now makes the same check. With that alone, at least six schedules failed with "nobody declared it dead", since a gateway that rejoins is no longer counted as doomed.
 The five whose traces were read had each been declared dead. So a retired gate may now end a life that was once blamed. One that never was still fails the run.
+
+**That was too loose.** It blamed the host a second time, which excused every connection that had come to it since it rejoined, though no verdict covered those.
+Now that life ends with no new excuse: a connection that was not excused at the verdict must survive, as before the change. Only the life's end itself is allowed, and somebody did declare that death.

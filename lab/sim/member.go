@@ -52,8 +52,10 @@ func (m *member) tell(in failover.Input) {
 
 func (m *member) feed(in failover.Input) {
 	out := m.machine.Step(m.now, m.node, in)
-	if m.gate.toldOfDeath { // a front remembers a death that the store may have lost
-		m.doomed = m.doomed || m.wasBlamed
+	if m.gate.toldOfDeath && m.wasBlamed && !m.doomed && !out.Dead {
+		// A front remembers a death that the store has lost. That death has had its excuses, and gives no more.
+		m.restart()
+		return
 	}
 	if out.Dead || m.gate.toldOfDeath {
 		m.beReborn()
@@ -147,6 +149,10 @@ func (h *host) beReborn() {
 		h.fail(NoReset, "%v ends its connections, though nobody declared it dead", h)
 	}
 	h.blame()
+	h.restart()
+}
+
+func (h *host) restart() {
 	h.powerOff()
 	h.after(h.between(0, 50*ms), h.boot)
 }
