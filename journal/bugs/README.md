@@ -229,6 +229,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [O23: a drain overlooked a member of the store that advertises a name](O23-an-etcd-that-advertises-names.md)
 - [O24: a proxy started without the secret that its file gave](O24-a-secret-that-systemd-passes-over.md)
 - [O26: a front's drain failed because other fronts' went first](O26-a-front-that-lost-a-race.md)
+- [P40: a loan ended a slow drain early](P40-a-loan-ended-a-slow-drain.md)
 - [S1: a client could forge `Resumed`](S1-forged-resumed.md)
 - [S2: a health check answered itself for ever](S2-health-check-loop.md)
 - [S3: strangers used up descriptors](S3-silent-strangers.md)

@@ -40,6 +40,9 @@ type Pace struct {
 	earliest, latest schedule
 	overdue          schedule // behind this one, it puts time before stall
 
+	lends   bool
+	shelved [2]schedule // earliest and latest, while it does
+
 	spent   int
 	next    time.Time // by the rate of catching up
 	window  window
@@ -93,8 +96,14 @@ func SpreadOver(begun time.Time, within time.Duration, total int) *Pace {
 	return &Pace{begun: begun, earliest: after(0), latest: after(late), overdue: after(late + within/20)}
 }
 
-// Drop makes every handoff due at once, even in a burst. The operation becomes overdue no sooner.
-func (p *Pace) Drop() { p.earliest, p.latest = schedule{}, schedule{} }
+// Lend makes every handoff due at once, even in a burst, for as long as the gateway lends its buckets.
+// The operation becomes overdue no sooner, and what is left afterwards keeps its place in the schedule.
+func (p *Pace) Lend(lends bool) {
+	if lends != p.lends {
+		p.lends = lends
+		p.earliest, p.latest, p.shelved = p.shelved[0], p.shelved[1], [2]schedule{p.earliest, p.latest}
+	}
+}
 
 // Size is how much the next handoff should weigh, if its pieces are like this one.
 func (p *Pace) Size(now time.Time, piece placement.Batch) int {

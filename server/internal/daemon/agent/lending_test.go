@@ -55,12 +55,28 @@ func TestADrainThatHasToLeaveAPortUnservedSaysSo(t *testing.T) {
 	expectOn(f, f.Gateways[1], conns)
 }
 
-func TestASlowDrainDropsItsPaceOnceItsGatewayCannotServe(t *testing.T) {
+func TestASlowDrainLendsAtOnceAndDoesNotEndEarly(t *testing.T) {
 	f, conns := start(t, 2)
 	drained := make(chan error, 1)
 	go func() { drained <- f.Admin().Drain(t.Context(), "gw1", 24*time.Hour, ignore) }()
 	f.Gateways[0].Worker().ReachBackends(false)
 	awaitBuckets(t, f, func(n int) bool { return n == 0 })
-	check(t, <-drained)
+	expectOn(f, f.Gateways[1], conns)
+	select {
+	case err := <-drained:
+		t.Fatalf("a drain over a day has ended, with %v", err)
+	case <-time.After(2 * time.Second):
+	}
+}
+
+func TestADrainThatHasLentEndsInItsSecondHalf(t *testing.T) {
+	f, conns := start(t, 2)
+	const within = 30 * time.Second // a loan begins after 8 s
+	began := time.Now()
+	f.Gateways[0].Worker().ReachBackends(false)
+	check(t, f.Admin().Drain(t.Context(), "gw1", within, ignore))
+	if took := time.Since(began); took < within/2 {
+		t.Errorf("it took %v", took)
+	}
 	expectOn(f, f.Gateways[1], conns)
 }

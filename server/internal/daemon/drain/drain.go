@@ -65,6 +65,9 @@ func (op *Operation) drain(ctx context.Context) error {
 		if err := op.empty(ctx, pacer); err != nil {
 			return op.serveIfLast(ctx, err)
 		}
+		if err := op.outlastLoan(ctx); err != nil {
+			return err
+		}
 		op.enter(WaitingForFronts)
 		emptied := g.State()
 		if err := op.awaitFronts(ctx, emptied.Awaited); err != nil {

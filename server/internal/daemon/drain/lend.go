@@ -46,6 +46,9 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 		}
 		if draining {
 			c.Clients = nil // they are to move anyway
+			if c.Health == handoff.Well {
+				last.lends.Store(false)
+			}
 		}
 		lent := notes.Lent()
 		step := lender.Step(time.Since(begun), c.Health, buckets > 0, len(lent) > 0)
@@ -59,7 +62,7 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 			if to := d.borrowers(ctx, c); len(to) == 0 {
 				lender.FoundNone(time.Since(begun), len(d.gateway.Known()))
 			} else if draining && lender.Found(time.Since(begun)) {
-				last.dropPace(describe(c))
+				last.beginLoan(describe(c))
 			} else if !d.busy() && lender.Found(time.Since(begun)) { // or it would ask back what a command has moved
 				d.lend(ctx, notes, c, to)
 			}
@@ -77,11 +80,20 @@ func (d *Drainer) Lend(ctx context.Context, self steering.Peer, notes Notebook) 
 	}
 }
 
-// dropPace stands for a loan during a drain that is spread over a time. That port's clients cannot wait for their turn.
-func (op *Operation) dropPace(why string) {
-	if !op.unpaced.Swap(true) {
-		op.log.Warn("the drain goes on with no pace, since the gateway " + why)
+// beginLoan has a drain that is spread over a time carry out a loan. That port's clients cannot wait for their turn.
+func (op *Operation) beginLoan(why string) {
+	if op.hasLent.Store(true); !op.lends.Swap(true) {
+		op.log.Warn("the drain lends its buckets ahead of their turn, since the gateway " + why)
 	}
+}
+
+// outlastLoan keeps a loan from ending such a drain early. Whoever drains hosts in turn relies on its time to spare the targets.
+func (op *Operation) outlastLoan(ctx context.Context) error {
+	if op.hasLent.Load() {
+		sleep(ctx, time.Until(op.begun.Add(op.within/2)))
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 // delayRefusals keeps new clients waiting only if they have something to wait for. A service that is down everywhere refuses them.

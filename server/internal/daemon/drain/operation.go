@@ -48,7 +48,8 @@ type Operation struct {
 
 	goingDown atomic.Bool // the host is, whatever comes of this drain
 	hurried   atomic.Bool // some request for it has a deadline
-	unpaced   atomic.Bool // the gateway cannot serve a port, so it no longer spreads its handoffs out
+	lends     atomic.Bool // the gateway cannot serve a port, so its handoffs are a loan, which has no pace
+	hasLent   atomic.Bool // or they were
 	evicting  atomic.Bool // some request lets it evict
 	limited   atomic.Bool // some request lets it give up handshakes
 	outOfTime atomic.Bool // and it can wait for them no longer

@@ -57,9 +57,8 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 	var gaveWayAt time.Time
 	for shut := true; ; {
 		op.updateCredit(pacer, shut)
-		if shut = false; op.unpaced.Load() {
-			pacer.Drop()
-		}
+		shut = false
+		pacer.Lend(op.lends.Load())
 		var again <-chan time.Time
 		var stop <-chan struct{}
 		if more := ctx.Err() == nil && plan.remains() && (op.cutOff == nil || op.isLastChance()); !more && running == 0 {
