@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab/fabric"
 	"github.com/tidewater/relay/server/lab/machine"
 )
@@ -18,7 +20,7 @@ const ServerName = "tidewater.test"
 func (l *Lab) authorityDir() string { return filepath.Join(l.Dir(), "authority") }
 
 func (l *Lab) issueCertificates(ctx context.Context) error {
-	fleet, err := pki.NewAuthority()
+	authority, err := pki.NewAuthority()
 	if err != nil {
 		return err
 	}
@@ -27,15 +29,15 @@ func (l *Lab) issueCertificates(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(
-		fleet.Save(l.authorityDir()),
-		fleet.Issue(l.operatorCerts(), "operator"),
+		authority.Save(l.authorityDir()),
+		authority.IssueFor(pki.Lifetime, fleet.OperatorRole, l.operatorCerts(), "operator"),
 		service.Issue(l.serviceCerts(), ServerName, fabric.VIP4, fabric.VIP6),
 		os.Chown(l.serviceFile(pki.KeyFile), machine.Nobody, machine.Nobody),
 		inParallel(ctx, l.nodes, func(_ context.Context, n node) error {
 			if n.role == Client || n.role == Router {
 				return nil
 			}
-			return fleet.Issue(n.certDir(), n.name, n.port.Addrs()...)
+			return n.issueCertificate(authority, pki.Lifetime)
 		}),
 	)
 }
@@ -44,9 +46,29 @@ func (f *fault) expireCertificate(context.Context) error { return f.reissue(-tim
 func (f *fault) renewCertificate(context.Context) error  { return f.reissue(pki.Lifetime) }
 
 func (f *fault) reissue(lifetime time.Duration) error {
-	fleet, err := pki.OpenAuthority(f.authorityDir())
+	authority, err := pki.OpenAuthority(f.authorityDir())
 	if err != nil {
 		return err
 	}
-	return fleet.IssueFor(lifetime, f.node.certDir(), f.node.name, f.node.port.Addrs()...)
+	return f.node.issueCertificate(authority, lifetime)
+}
+
+// Promote gives a node a certificate with one more role, for a daemon that is started there by hand.
+func (l *Lab) Promote(name string, role Role) error {
+	n, err := l.node(name)
+	if err != nil {
+		return err
+	}
+	n.also = append(slices.Clip(n.also), role)
+	return (&fault{Lab: l, node: n}).reissue(pki.Lifetime)
+}
+
+// issueCertificate gives a node only the roles that it plays.
+func (n node) issueCertificate(authority *pki.Authority, lifetime time.Duration) error {
+	var roles fleet.Roles
+	for _, played := range n.roles() {
+		role, _ := fleet.ParseRoles(string(played)) // the backbone has none
+		roles |= role
+	}
+	return authority.IssueFor(lifetime, roles, n.certDir(), n.name, n.port.Addrs()...)
 }

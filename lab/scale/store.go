@@ -61,7 +61,7 @@ func (r *run) dialStore() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return store.Connect(access.Stores, id.Client, access.Dial)
+	return store.Connect(access.Stores, id, access.Dial)
 }
 
 // insist is for steps that are not measured, and may meet an election or a host that is still booting.

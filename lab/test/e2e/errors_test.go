@@ -94,7 +94,7 @@ func malformedFromPeer(f fleet) {
 	_, certs := f.Access()
 	id, err := pki.Load(certs)
 	check(f.t, err)
-	pool := wire.NewPool(id.Client, f.Dial)
+	pool := wire.NewPool(id, f.Dial)
 	defer pool.Close()
 	gw1, gw2 := steering.Peer{Addr: f.gateway("gw1").Addr}, steering.Peer{Addr: f.gateway("gw2").Addr, Incarnation: 9}
 	from := func(body handoff.Body) *wire.Envelope {

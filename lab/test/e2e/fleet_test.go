@@ -40,7 +40,7 @@ func (f fleet) status() (status admin.Status) {
 
 func (f fleet) store() *store.Store {
 	addrs, certs := f.Access()
-	s := must(store.Connect([]string{addrs[0].String()}, must(pki.Load(certs)).Client, f.Dial))
+	s := must(store.Connect([]string{addrs[0].String()}, must(pki.Load(certs)), f.Dial))
 	f.t.Cleanup(func() { s.Close() })
 	return s
 }

@@ -23,7 +23,7 @@ func (f fleet) expectNoKeys(parts ...string) {
 
 func (f fleet) keysWith(parts ...string) (keys []string) {
 	addrs, certs := f.Access()
-	etcd := must(store.Dial(addrs[0].String(), must(pki.Load(certs)).Client, f.Dial))
+	etcd := must(store.Dial(addrs[0].String(), must(pki.Load(certs)), f.Dial))
 	defer etcd.Close()
 	for _, kv := range must(etcd.Get(f.t.Context(), "/relay/", clientv3.WithPrefix())).Kvs {
 		if slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(string(kv.Key), part) }) {

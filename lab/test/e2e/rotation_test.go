@@ -105,7 +105,7 @@ func (f fleet) issueAnew() map[string]string {
 			addrs = append(addrs, netip.MustParseAddr(ip.String()))
 		}
 		issued[dir] = f.t.TempDir()
-		check(f.t, next.Issue(issued[dir], was.Subject.CommonName, addrs...))
+		check(f.t, next.IssueFor(pki.Lifetime, pki.RolesIn(was), issued[dir], was.Subject.CommonName, addrs...))
 	}
 	return issued
 }

@@ -37,6 +37,7 @@ func TestAFrontCannotTakeAnothersName(t *testing.T) {
 	r := rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 2, Fronts: 2, Routers: 1})
 	stores, _ := r.Access()
 	clone, node := r.MustStatus().Node("gw2").Addrs[0], r.Dir()+"/nodes/gw2"
+	r.Check(r.Promote("gw2", lab.Front))
 	r.Background("gw2", r.RelayCommand().Path, "front", "--name", "front1", "--addr", clone.String(), "--store", stores[0].String(),
 		"--certs", node+"/certs", "--pin-dir", node+"/run/bpf", "--metrics", "off")
 	for range 200 {

@@ -44,7 +44,7 @@ func TestARollFindsAMemberThatIsRejoiningAtAHostsSecondAddress(t *testing.T) {
 	s.Check(err)
 	id, err := pki.Load(access.Certs)
 	s.Check(err)
-	client, err := store.Dial(access.Stores[0], id.Client, access.Dial)
+	client, err := store.Dial(access.Stores[0], id, access.Dial)
 	s.Check(err)
 	defer client.Close()
 	_, err = client.MemberAddAsLearner(t.Context(), []string{"https://198.18.10.99:2380"})

@@ -14,7 +14,7 @@ func TestAStoreOfThreeIsNotTakenForOneOfTwoWhileAMemberRejoins(t *testing.T) {
 	stores, certs := s.Access()
 	id, err := pki.Load(certs)
 	s.Check(err)
-	member, err := store.Dial(stores[0].String(), id.Client, s.Dial)
+	member, err := store.Dial(stores[0].String(), id, s.Dial)
 	s.Check(err)
 	defer member.Close()
 	s.Between("kill-agent", "gw2", "store")

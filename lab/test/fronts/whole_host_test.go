@@ -39,6 +39,7 @@ func TestAHostWithTwoNamesIsDrainedWhole(t *testing.T) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 2, Routers: 1})
 	node := filepath.Join(s.Dir(), "nodes/gw1")
 	stores, _ := s.Access()
+	s.Check(s.Promote("gw1", lab.Front))
 	edge := s.Command("gw1", filepath.Join(s.Options().BinDir, "relay"), "front", "--config", os.DevNull, "--name", "edge1", "--metrics", "off",
 		"--addr", s.MustStatus().Node("gw1").Addrs[0].String(), "--store", stores[0].String(), "--certs", node+"/certs", "--pin-dir", node+"/run/bpf")
 	s.Check(edge.Start()) // it ends with the node

@@ -21,18 +21,17 @@ func TestANodesCertificateIsNoOperators(t *testing.T) {
 	r.Check(err)
 
 	t.Run("it cannot drain another gateway", func(t *testing.T) {
-		bug := testkit.KnownBug(t, "V46")
 		client, err := admin.Connect(endpoints, id, r.Dial)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer client.Close()
 		if client.Drain(t.Context(), "gw1", 0, func(admin.Progress) {}) == nil {
-			bug.Errorf("gw3's certificate drained gw1")
+			t.Errorf("gw3's certificate drained gw1")
 		}
 	})
 	change := func(t *testing.T, on bool) error {
-		s, err := store.Connect(endpoints, id.Client, r.Dial)
+		s, err := store.Connect(endpoints, id, r.Dial)
 		if err != nil {
 			t.Fatal(err)
 		}

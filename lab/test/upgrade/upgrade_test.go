@@ -119,7 +119,7 @@ func TestIncompatibleCallersAndWorkersAreRefused(t *testing.T) {
 	_, certs := f.Access()
 	id, err := pki.Load(certs)
 	check(t, err)
-	pool := wire.NewPool(id.Client, f.Dial)
+	pool := wire.NewPool(id, f.Dial)
 	defer pool.Close()
 
 	gw1 := f.MustStatus().Node("gw1").Addrs[0]

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
@@ -35,24 +37,40 @@ func newAuthorityCommand() *cobra.Command {
 
 func newIssueCommand() *cobra.Command {
 	var from, out string
+	var roleNames []string
 	cmd := &cobra.Command{
 		Use:   "issue NAME[=ADDRESS]...",
 		Short: "Make or renew a certificate, valid for a year, in a directory for each name",
 		Long: `Make or renew a certificate, valid for a year, in a directory for each name.
-A node's must have its address. An operator's needs none.`,
-		Example: "  relay certs issue --authority ca --out certs gw1=10.0.10.1 front1=10.0.1.1 alice",
+A node's must have its address. An operator's needs none.
+
+Without --role, a renewal keeps the roles of the certificate that it replaces. Otherwise a name with no
+address gets the role operator, and one with an address gets gateway, front and store.`,
+		Example: "  relay certs issue --authority ca --out certs --role gateway gw1=10.0.10.1 gw2=10.0.10.2",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			holders, err := parseHolders(args)
 			if err != nil {
 				return cli.BadUsage(err)
+			}
+			roles, err := fleet.ParseRoles(roleNames...)
+			if err != nil {
+				return cli.BadUsage(err)
+			} else if roles == 0 && cmd.Flags().Changed("role") {
+				return cli.BadUsage(fmt.Errorf("--role is empty; the roles are %v", fleet.AllRoles))
+			}
+			for name, addrs := range holders {
+				if roles&^fleet.OperatorRole != 0 && len(addrs) == 0 {
+					return cli.BadUsage(fmt.Errorf("the role %v takes an address: give %s=ADDRESS", roles&^fleet.OperatorRole, name))
+				}
 			}
 			authority, err := pki.OpenAuthority(from)
 			if err != nil {
 				return err
 			}
 			for name, addrs := range holders {
-				if err := authority.Issue(filepath.Join(out, name), name, addrs...); err != nil {
+				dir := filepath.Join(out, name)
+				if err := authority.IssueFor(pki.Lifetime, cmp.Or(roles, defaultRoles(dir, addrs)), dir, name, addrs...); err != nil {
 					return err
 				}
 			}
@@ -61,8 +79,18 @@ A node's must have its address. An operator's needs none.`,
 	}
 	cmd.Flags().StringVar(&from, "authority", "", "the authority's `directory`")
 	cmd.Flags().StringVar(&out, "out", ".", "the `directory` in which to make them")
+	listFlag(cmd, &roleNames, "role", "what the holders may do: operator, gateway, front or store, or several with commas")
 	require(cmd, "authority")
 	return cmd
+}
+
+func defaultRoles(dir string, addrs []netip.Addr) fleet.Roles {
+	if was, err := pki.Load(dir); err == nil && pki.RolesIn(was.Certificate()) != 0 {
+		return pki.RolesIn(was.Certificate())
+	} else if len(addrs) == 0 {
+		return fleet.OperatorRole
+	}
+	return fleet.AllRoles &^ fleet.OperatorRole
 }
 
 // parseHolders gives a name that is repeated all of its addresses.

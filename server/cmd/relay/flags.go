@@ -51,7 +51,7 @@ func (f *fleetFlags) connect() (*store.Store, *pki.Identity, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s, err := store.Connect(f.stores, id.Client, nil)
+	s, err := store.Connect(f.stores, id, nil)
 	return s, id, err
 }
 

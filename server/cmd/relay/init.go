@@ -98,7 +98,7 @@ func bucketsFor(gateways int) uint32 {
 // refuseLiveFleet guards a fleet whose store has been wiped. An agent answers
 // only once it has a layout.
 func refuseLiveFleet(ctx context.Context, id *pki.Identity, gateways map[string]netip.Addr) error {
-	agents := wire.NewPool(id.Client, nil)
+	agents := wire.NewPool(id, nil)
 	defer agents.Close()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()

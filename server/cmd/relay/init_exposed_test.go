@@ -43,7 +43,7 @@ func TestInitFromOutsideTheFleetRefusesTooFewVIPs(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	s, err := store.Connect([]string{addr.String()}, id.Client, nil)
+	s, err := store.Connect([]string{addr.String()}, id, nil)
 	succeed(err)
 	defer s.Close()
 

@@ -44,7 +44,7 @@ func Start(t *testing.T, o lab.Options) *Rig {
 	for _, addr := range addrs {
 		endpoints = append(endpoints, addr.String())
 	}
-	r.Store, err = store.Connect(endpoints, id.Client, r.Dial)
+	r.Store, err = store.Connect(endpoints, id, r.Dial)
 	r.Check(err)
 	t.Cleanup(func() { r.Store.Close() })
 	return r

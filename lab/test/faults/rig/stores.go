@@ -17,7 +17,7 @@ func (r *Rig) Member(name string) *clientv3.Client {
 	_, certs := r.Access()
 	id, err := pki.Load(certs)
 	r.Check(err)
-	member, err := store.Dial(r.MustStatus().Node(name).Addrs[0].String(), id.Client, r.Dial)
+	member, err := store.Dial(r.MustStatus().Node(name).Addrs[0].String(), id, r.Dial)
 	r.Check(err)
 	r.t.Cleanup(func() { member.Close() })
 	return member

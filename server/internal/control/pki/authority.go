@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/durable"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 // The files in a member's certificate directory.
@@ -29,7 +30,10 @@ const (
 // Lifetime is how long a member's certificate is valid.
 const Lifetime = 365 * 24 * time.Hour
 
-const clockSkew = time.Hour
+const (
+	clockSkew       = time.Hour
+	authorityPrefix = "Relay CA "
+)
 
 // An Authority signs certificates.
 type Authority struct {
@@ -43,7 +47,7 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	ca := template("Relay CA "+rand.Text()[:8], 10*Lifetime)
+	ca := template(authorityPrefix+rand.Text()[:8], 10*Lifetime)
 	ca.IsCA = true
 	ca.MaxPathLenZero = true
 	ca.KeyUsage = x509.KeyUsageCertSign
@@ -59,13 +63,13 @@ func NewAuthority() (*Authority, error) {
 }
 
 // Issue writes to dir the authority's certificate, and a new key with a
-// certificate that is valid for name and addrs, as client and as server.
+// certificate that is valid for name and addrs, as client and as server, and has every role.
 func (a *Authority) Issue(dir, name string, addrs ...netip.Addr) error {
-	return a.IssueFor(Lifetime, dir, name, addrs...)
+	return a.IssueFor(Lifetime, fleet.AllRoles, dir, name, addrs...)
 }
 
-// IssueFor is like Issue, with a lifetime of the caller's choice.
-func (a *Authority) IssueFor(lifetime time.Duration, dir, name string, addrs ...netip.Addr) error {
+// IssueFor is like Issue, with a lifetime and roles of the caller's choice.
+func (a *Authority) IssueFor(lifetime time.Duration, roles fleet.Roles, dir, name string, addrs ...netip.Addr) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -74,7 +78,7 @@ func (a *Authority) IssueFor(lifetime time.Duration, dir, name string, addrs ...
 	if err != nil {
 		return err
 	}
-	certDER, err := x509.CreateCertificate(rand.Reader, leaf(name, addrs, lifetime), a.cert, key.Public(), a.key)
+	certDER, err := x509.CreateCertificate(rand.Reader, leaf(name, addrs, roles, lifetime), a.cert, key.Public(), a.key)
 	if err != nil {
 		return fmt.Errorf("sign a certificate for %s: %w", name, err)
 	}
@@ -88,8 +92,9 @@ func (a *Authority) IssueFor(lifetime time.Duration, dir, name string, addrs ...
 	)
 }
 
-func leaf(name string, addrs []netip.Addr, lifetime time.Duration) *x509.Certificate {
+func leaf(name string, addrs []netip.Addr, roles fleet.Roles, lifetime time.Duration) *x509.Certificate {
 	cert := template(name, lifetime)
+	cert.Subject.OrganizationalUnit = units(roles)
 	cert.KeyUsage = x509.KeyUsageDigitalSignature
 	cert.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	cert.DNSNames = []string{name}

@@ -3,13 +3,19 @@ package pki
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"regexp"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 // An Identity is one member's certificate and the authorities that it trusts.
@@ -17,8 +23,11 @@ import (
 type Identity struct {
 	roots   files[*x509.CertPool]
 	pair    files[*tls.Certificate]
-	callers callers
+	peers   peers
 	changed chan struct{}
+
+	heeding sync.Mutex
+	rules   atomic.Pointer[Rules]
 }
 
 // Load reads the identity in dir.
@@ -27,7 +36,6 @@ func Load(dir string) (*Identity, error) {
 	id.roots.changed, id.pair.changed = id.changed, id.changed
 	id.roots.paths, id.roots.parse = []string{filepath.Join(dir, CAFile)}, parseRoots
 	id.pair.paths, id.pair.parse = []string{filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile)}, parsePair
-	id.callers.roots = id.roots.current
 	if err := id.roots.refresh(); err != nil {
 		return nil, fmt.Errorf("load the fleet's authority in %s: %w", dir, err)
 	}
@@ -51,7 +59,6 @@ func (p PEMs) Identity() (id *Identity, err error) {
 	if id = (&Identity{}); len(p.Roots) != 1 || len(p.Pair) != 2 {
 		return nil, errors.New("an identity has three files")
 	}
-	id.callers.roots = id.roots.current
 	if id.roots.parsed, err = parseRoots(p.Roots); err == nil {
 		id.pair.parsed, err = parsePair(p.Pair)
 	}
@@ -88,9 +95,14 @@ func checkBlocks(file string, text []byte) error {
 	return nil
 }
 
-// Server returns a configuration that admits only members of the fleet, and
-// hangs up on those whose authority is dropped later.
+// Server is ServerFor any role.
 func (id *Identity) Server(protocols ...string) *tls.Config {
+	return id.ServerFor(fleet.AllRoles, protocols...)
+}
+
+// ServerFor returns a configuration that admits only members of the fleet that have one of the roles.
+// It hangs up on those whose certificate is revoked later, or whose authority is dropped.
+func (id *Identity) ServerFor(roles fleet.Roles, protocols ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -101,18 +113,36 @@ func (id *Identity) Server(protocols ...string) *tls.Config {
 				ClientAuth:             tls.RequireAndVerifyClientCert,
 				ClientCAs:              id.roots.current(),
 				SessionTicketsDisabled: true, // a ticket would outlive its authority
-				VerifyConnection: func(s tls.ConnectionState) error {
-					id.callers.add(hello.Conn, s.VerifiedChains)
-					return nil
-				},
+				VerifyConnection:       id.admit(hello.Conn, roles),
 			}, nil
 		},
 	}
 }
 
+// ClientOf returns a dialled connection as TLS must use it, and the configuration for that.
+// Its server must have one of the roles. It hangs up as ServerFor does.
+func (id *Identity) ClientOf(roles fleet.Roles, conn net.Conn) (net.Conn, *tls.Config) {
+	conn, config := &dialled{Conn: conn}, id.Client()
+	config.VerifyConnection = id.admit(conn, roles)
+	return conn, config
+}
+
+// Handshake starts TLS on conn, which was dialled to the host and port in addr, with ClientOf. It closes conn if that fails.
+func (id *Identity) Handshake(ctx context.Context, conn net.Conn, addr string, roles fleet.Roles, protocols ...string) (net.Conn, error) {
+	conn, config := id.ClientOf(roles, conn)
+	config.ServerName, _, _ = net.SplitHostPort(addr) // or the handshake fails
+	config.NextProtos = protocols
+	client := tls.Client(conn, config)
+	if err := client.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return client, nil
+}
+
 // Client returns a configuration that trusts only members of the fleet, each
 // for the names and addresses in its certificate. It has the authorities of
-// this moment, so ask again for each connection.
+// this moment, so ask again for each connection. It checks no role, and so is only for looking.
 func (id *Identity) Client() *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,

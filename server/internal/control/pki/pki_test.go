@@ -62,7 +62,7 @@ func TestOnlyMembersConnect(t *testing.T) {
 	if _, err := handshake(gw1.Server(), intruder); err == nil {
 		t.Error("a member served a stranger")
 	}
-	impostor := must(stranger.Server().GetConfigForClient(nil))
+	impostor := must(stranger.Server().GetConfigForClient(new(tls.ClientHelloInfo)))
 	impostor.VerifyConnection = nil
 	impostor.ClientAuth = tls.NoClientCert
 	if _, err := handshake(impostor, gw2.Client()); err == nil {

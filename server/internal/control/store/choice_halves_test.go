@@ -44,12 +44,12 @@ func believesHalf(t *testing.T, holdsFleet bool) (believed bool) {
 		return stray.Dial(ctx, addr)
 	}
 	if holdsFleet {
-		e.Store, err = store.Connect([]string{storetest.Endpoint}, id.Client, dial)
+		e.Store, err = store.Connect([]string{storetest.Endpoint}, id, dial)
 		e.check(err)
 		defer e.Close()
 		e.check(e.init(layout, 1))
 	}
-	s, err := store.Connect([]string{silent, storetest.Endpoint}, id.Client, dial)
+	s, err := store.Connect([]string{silent, storetest.Endpoint}, id, dial)
 	e.check(err)
 	defer s.Close()
 	s.RefuseHalf(holdsFleet) // as a command does. A daemon must refuse an empty one too

@@ -26,7 +26,7 @@ func TestOnlyTheStoreThatHasMostOfTheListIsBelieved(t *testing.T) {
 	const first, second, third = "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3" // nothing is dialled at these ports
 	var rebuilt atomic.Bool
 	connect := func(endpoints ...string) *store.Store {
-		s, err := store.Connect(endpoints, id.Client, func(ctx context.Context, addr string) (net.Conn, error) {
+		s, err := store.Connect(endpoints, id, func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr == third && rebuilt.Load() {
 				return stray.Dial(ctx, store.HostPort(storetest.Endpoint))
 			}

@@ -18,7 +18,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 // requestTimeout is short, because the next try goes to another member.
@@ -37,6 +39,7 @@ var ErrFull error = causedError{ErrUnreachable, "the store is out of space, and 
 // A connection uses one member until that fails it, and then whichever of the fleet's store
 // answers first. etcd's own client takes them in turn, the paused and the cut off too.
 type connection struct {
+	id       *pki.Identity
 	members  []*clientv3.Client
 	web      *http.Client  // for what a member serves beside gRPC
 	cluster  atomic.Uint64 // the one that most of them are known to be in
@@ -53,14 +56,14 @@ var wellFormed = regexp.MustCompile(`^([\w.-]+|\[[[:xdigit:]:.]+(%.+)?\]):\d{1,5
 
 // Connect returns at once; requests wait for the connection. Each endpoint is
 // a host, with or without a port.
-func Connect(endpoints []string, config wire.ClientTLS, dial wire.Dialer) (*Store, error) {
-	c := &connection{choosing: make(chan struct{}, 1), web: webClient(config, dial)}
+func Connect(endpoints []string, id *pki.Identity, dial wire.Dialer) (*Store, error) {
+	c := &connection{id: id, choosing: make(chan struct{}, 1), web: webClient(id, dial)}
 	c.latest.Store(&mark{})
 	for _, endpoint := range endpoints {
 		if !wellFormed.MatchString(HostPort(endpoint)) { // or it would seem to be a member that is down
 			return nil, errors.Join(fmt.Errorf("the store %q is not a host, or host:port", endpoint), c.Close())
 		}
-		member, err := Dial(endpoint, config, dial)
+		member, err := Dial(endpoint, id, dial)
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -78,10 +81,10 @@ func HostPort(endpoint string) string {
 }
 
 // Dial returns a bare client of one member.
-func Dial(endpoint string, config wire.ClientTLS, dial wire.Dialer) (*clientv3.Client, error) {
+func Dial(endpoint string, id *pki.Identity, dial wire.Dialer) (*clientv3.Client, error) {
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints:            []string{"https://" + HostPort(endpoint)},
-		DialOptions:          append(dial.Options(), config.Option(), grpc.WithChainUnaryInterceptor(noteCause)),
+		DialOptions:          append(dial.Options(), wire.Credentials(id, fleet.StoreRole), grpc.WithChainUnaryInterceptor(noteCause)),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: requestTimeout,
 		MaxCallSendMsgSize:   MaxRequestSize,

@@ -49,7 +49,7 @@ func startEtcd(t *testing.T) *etcd {
 func (e *etcd) connect(endpoints ...string) *store.Store {
 	id, err := pki.Load(e.server.Certs)
 	e.check(err)
-	s, err := store.Connect(endpoints, id.Client, e.server.Dial)
+	s, err := store.Connect(endpoints, id, e.server.Dial)
 	e.check(err)
 	e.t.Cleanup(func() { s.Close() })
 	return s

@@ -37,7 +37,7 @@ func TestAFollowerLeavesASilentMemberThoughAnotherAnswersItsReads(t *testing.T) 
 	wrote, loads := make(chan struct{}), make(chan struct{}, 100)
 	id, err := pki.Load(e.server.Certs)
 	e.check(err)
-	s, err := store.Connect([]string{"127.0.0.1:1", "127.0.0.1:2"}, id.Client, func(ctx context.Context, addr string) (net.Conn, error) {
+	s, err := store.Connect([]string{"127.0.0.1:1", "127.0.0.1:2"}, id, func(ctx context.Context, addr string) (net.Conn, error) {
 		first := addr == "127.0.0.1:1" // it is there until the cut, and the second from then on
 		if first == cut.Load() {
 			return nil, errors.New("no route")

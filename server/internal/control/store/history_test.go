@@ -50,7 +50,7 @@ func (e *etcd) passTime(revision int64, compact bool) {
 	if compact {
 		id, err := pki.Load(e.server.Certs)
 		e.check(err)
-		member, err := store.Dial(storetest.Endpoint, id.Client, e.server.Dial)
+		member, err := store.Dial(storetest.Endpoint, id, e.server.Dial)
 		e.check(err)
 		defer member.Close()
 		_, err = member.Compact(e.ctx, now.Number)

@@ -23,7 +23,7 @@ func TestAMemberThatIsRejoiningIsOnItsHostButHasNoVote(t *testing.T) {
 	e := startEtcd(t)
 	id, err := pki.Load(e.server.Certs)
 	e.check(err)
-	client, err := store.Dial("127.0.0.1", id.Client, e.server.Dial)
+	client, err := store.Dial("127.0.0.1", id, e.server.Dial)
 	e.check(err)
 	defer client.Close()
 	_, err = client.MemberAddAsLearner(e.ctx, []string{"http://127.0.0.9:1"})

@@ -22,7 +22,7 @@ func TestAMemberWhoseNameHasNoUsefulAddressIsFoundByItsEndpoint(t *testing.T) {
 	e.server.Start()
 	id, err := pki.Load(e.server.Certs)
 	e.check(err)
-	s, err := store.Connect([]string{host.String()}, id.Client, func(ctx context.Context, _ string) (net.Conn, error) {
+	s, err := store.Connect([]string{host.String()}, id, func(ctx context.Context, _ string) (net.Conn, error) {
 		return e.server.Dial(ctx, store.HostPort(storetest.Endpoint))
 	})
 	e.check(err)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net"
@@ -11,7 +10,9 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 // ExposedPath is where a member of "relay store" lists the addresses that its host's firewall leaves to the gate.
@@ -20,7 +21,7 @@ const ExposedPath = "/relay/exposed"
 // maxPage is far more than etcd's metrics take.
 const maxPage = 16 << 20
 
-func webClient(config wire.ClientTLS, dial wire.Dialer) *http.Client {
+func webClient(id *pki.Identity, dial wire.Dialer) *http.Client {
 	if dial == nil {
 		dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -31,9 +32,7 @@ func webClient(config wire.ClientTLS, dial wire.Dialer) *http.Client {
 		if err != nil {
 			return nil, err
 		}
-		now := config().Clone() // certificates are renewed
-		now.ServerName, _, _ = net.SplitHostPort(addr)
-		return tls.Client(conn, now), nil
+		return id.Handshake(ctx, conn, addr, fleet.StoreRole)
 	}
 	return &http.Client{Transport: &http.Transport{DialTLSContext: secure, DisableKeepAlives: true}, Timeout: 2 * requestTimeout}
 }

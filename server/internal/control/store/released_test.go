@@ -39,7 +39,7 @@ func (e *etcd) load(path string) {
 	e.check(err)
 	id, err := pki.Load(e.server.Certs)
 	e.check(err)
-	client, err := store.Dial("127.0.0.1", id.Client, e.server.Dial)
+	client, err := store.Dial("127.0.0.1", id, e.server.Dial)
 	e.check(err)
 	defer client.Close()
 	for line := range strings.Lines(string(sample)) {

@@ -108,7 +108,7 @@ func (e *etcd) compact() {
 	e.check(err)
 	id, err := pki.Load(e.server.Certs)
 	e.check(err)
-	client, err := store.Dial("127.0.0.1", id.Client, e.server.Dial)
+	client, err := store.Dial("127.0.0.1", id, e.server.Dial)
 	e.check(err)
 	defer client.Close()
 	_, err = client.Compact(e.ctx, last.Number)
@@ -127,7 +127,7 @@ func (e *etcd) followThroughCuts() *cutFollower {
 	f := &cutFollower{etcd: e, updates: make(chan store.Update, 100)}
 	id, err := pki.Load(e.server.Certs)
 	e.check(err)
-	s, err := store.Connect([]string{"127.0.0.1"}, id.Client, func(ctx context.Context, addr string) (net.Conn, error) {
+	s, err := store.Connect([]string{"127.0.0.1"}, id, func(ctx context.Context, addr string) (net.Conn, error) {
 		if f.cut.Load() {
 			return nil, errors.New("no route")
 		}

@@ -1,13 +1,14 @@
 package wire
 
 import (
-	"crypto/tls"
 	"net"
+	"net/netip"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	"github.com/tidewater/relay/fanout/lobby"
+	"github.com/tidewater/relay/server/internal/control/pki"
 )
 
 // A Server keeps its callers in a lobby until they have shown a certificate.
@@ -16,13 +17,13 @@ type Server struct {
 	lobby *lobby.Lobby
 }
 
-// NewServer returns a server for the clients that config admits.
-func NewServer(config *tls.Config) *Server {
-	callers := lobby.New(lobby.Seats)
+// NewServer returns a server for the daemon at self.
+func NewServer(id *pki.Identity, self netip.Addr) *Server {
+	callers, guard := lobby.New(lobby.Seats), guard{id, self}
 	return &Server{lobby: callers, Server: grpc.NewServer(
-		grpc.Creds(lobbyCredentials{credentials.NewTLS(config), callers}),
-		grpc.ChainUnaryInterceptor(checkCall),
-		grpc.ChainStreamInterceptor(checkStream),
+		grpc.Creds(lobbyCredentials{credentials.NewTLS(id.Server()), callers}),
+		grpc.ChainUnaryInterceptor(guard.call),
+		grpc.ChainStreamInterceptor(guard.stream),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.NumStreamWorkers(8), // whose stacks have grown already
 		grpc.StaticStreamWindowSize(window),

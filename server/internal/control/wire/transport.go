@@ -14,6 +14,9 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 // Where agents and fronts serve. A host may run both.
@@ -54,20 +57,16 @@ type Pool struct {
 	conns map[netip.Addr]*grpc.ClientConn
 }
 
-// NewPool returns a pool of agents that dials with config and dial.
-func NewPool(config ClientTLS, dial Dialer) *Pool {
-	return &Pool{
-		port:    Port,
-		options: append(dial.Options(), config.Option(), introduce()),
-		conns:   map[netip.Addr]*grpc.ClientConn{},
-	}
-}
+// NewPool returns a pool of agents, which calls them as id.
+func NewPool(id *pki.Identity, dial Dialer) *Pool { return newPool(id, fleet.GatewayRole, Port, dial) }
 
 // NewFrontPool is NewPool for fronts' daemons.
-func NewFrontPool(config ClientTLS, dial Dialer) *Pool {
-	p := NewPool(config, dial)
-	p.port = FrontPort
-	return p
+func NewFrontPool(id *pki.Identity, dial Dialer) *Pool {
+	return newPool(id, fleet.FrontRole, FrontPort, dial)
+}
+
+func newPool(id *pki.Identity, server fleet.Roles, port uint16, dial Dialer) *Pool {
+	return &Pool{port: port, options: append(dial.Options(), Credentials(id, server), introduce()), conns: map[netip.Addr]*grpc.ClientConn{}}
 }
 
 // Call runs call on the connection to addr. If that times out, the next call

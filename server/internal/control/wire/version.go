@@ -32,8 +32,8 @@ func (i introduction) GetRequestMetadata(context.Context, ...string) (map[string
 
 func (introduction) RequireTransportSecurity() bool { return true }
 
-// checkCaller refuses a caller that has no version in common with this build.
-func checkCaller(ctx context.Context) error {
+// checkVersion refuses a caller that has no version in common with this build.
+func checkVersion(ctx context.Context) error {
 	var theirs version.Span
 	for _, text := range metadata.ValueFromIncomingContext(ctx, versionHeader) {
 		if _, err := fmt.Sscanf(text, versionFormat, &theirs.Oldest, &theirs.Newest); err != nil {
@@ -44,20 +44,6 @@ func checkCaller(ctx context.Context) error {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return nil
-}
-
-func checkCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if err := checkCaller(ctx); err != nil {
-		return nil, err
-	}
-	return handle(ctx, request)
-}
-
-func checkStream(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if err := checkCaller(stream.Context()); err != nil {
-		return err
-	}
-	return handle(server, stream)
 }
 
 // ThisBuild describes a daemon that has pinned those versions as its fleet's.

@@ -137,7 +137,7 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	group, ctx := errgroup.WithContext(ctx)
 	self, layout := steering.Peer{Addr: c.Addr, Incarnation: h.Gate.Incarnation()}, memo.Layout
 	outgoing := &outgoing{dialer: h.Dial}
-	peers := wire.NewPool(c.Identity.Client, outgoing.dial)
+	peers := wire.NewPool(c.Identity, outgoing.dial)
 	defer peers.Close()
 
 	mail, counters := newMailbox(ctx), &counters{}

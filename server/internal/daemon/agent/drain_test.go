@@ -24,7 +24,7 @@ func TestADrainDoesNotBelieveARestoredStoreThatListsNobodyYet(t *testing.T) {
 	if err := errors.Join(issued, err); err != nil {
 		t.Fatal(err)
 	}
-	s, err := store.Connect([]string{storetest.Endpoint}, id.Client, storetest.Start(t, authority).Dial)
+	s, err := store.Connect([]string{storetest.Endpoint}, id, storetest.Start(t, authority).Dial)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package balancer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -57,6 +58,10 @@ func (b *Balancer) Shed(r *wire.ShedRequest, stream grpc.ServerStreamingServer[w
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	ctx := stream.Context()
+	toAnother := func(s balance.Share) bool { return !wire.CallerIs(ctx, s.To.Addr) }
+	if !wire.CallerIsOperator(ctx) && (!r.Refill || slices.ContainsFunc(shares, toAnother)) {
+		return status.Error(codes.PermissionDenied, "a gateway's certificate can only refill that gateway, and this takes an operator's")
+	}
 	if r.Refill {
 		op, err := b.drainer.Refill(ctx, wire.Caller(ctx), shares)
 		return b.gateway.Report(op, err, stream)

@@ -16,7 +16,7 @@ import (
 func (f *front) behindFleet(ctx context.Context) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, failover.Lease/2)
 	defer cancel()
-	pool := wire.NewPool(f.Identity.Client, nil)
+	pool := wire.NewPool(f.Identity, nil)
 	defer pool.Close()
 	members, _ := f.Store.Members(ctx)
 	up := slices.DeleteFunc(members.Gateways, func(g fleet.Gateway) bool {

@@ -13,7 +13,7 @@ import (
 // watchMasters lets one of several masters leave. A keepalived that hears no other keeps the VIPs until its front withdraws.
 // It goes on claiming them too, perhaps always just after the others do, so a master that stays claims them more often.
 func (f *front) watchMasters(ctx context.Context) {
-	pool := wire.NewFrontPool(f.Identity.Client, nil)
+	pool := wire.NewFrontPool(f.Identity, nil)
 	defer pool.Close()
 	// asMaster returns what a peer announces if it says that it is a master, and otherwise Withdrawn.
 	asMaster := func(p fleet.Front) routing.Announcement {

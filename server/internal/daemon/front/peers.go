@@ -58,7 +58,7 @@ func (f *front) countGates(h failover.Hearing) {
 
 // compare finds out whether this front's trouble is its own. While it has none, it asks nobody.
 func (f *front) compare(ctx context.Context) {
-	pool := wire.NewFrontPool(f.Identity.Client, nil)
+	pool := wire.NewFrontPool(f.Identity, nil)
 	defer pool.Close()
 	streak := 0
 	every(ctx, compareEvery, func() {

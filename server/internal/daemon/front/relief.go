@@ -13,7 +13,7 @@ import (
 
 // awaitRelief finds out, while this front is leaving, whether another has taken its place.
 func (f *front) awaitRelief(ctx context.Context) {
-	pool := wire.NewFrontPool(f.Identity.Client, nil)
+	pool := wire.NewFrontPool(f.Identity, nil)
 	defer pool.Close()
 	a := f.announcer
 	var held []string

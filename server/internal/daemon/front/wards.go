@@ -23,7 +23,7 @@ const (
 // tellWards sends this front's claims to the fronts that have no daemon or no store, from when a gateway is lost or draining until
 // they have both. Nothing acknowledges them, so it sends them all, again and again. members are those that it last knew.
 func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members fleet.Members) {
-	pool := wire.NewFrontPool(f.Identity.Client, nil)
+	pool := wire.NewFrontPool(f.Identity, nil)
 	defer pool.Close()
 	var missed map[fleet.Front]int // it has every ward
 	begun := false                 // until then, a gateway may have been lost that it has not heard of

@@ -22,12 +22,12 @@ type Client struct {
 
 // Connect returns a client of the fleet whose store is at endpoints.
 func Connect(endpoints []string, id *pki.Identity, dial wire.Dialer) (*Client, error) {
-	s, err := store.Connect(endpoints, id.Client, dial)
+	s, err := store.Connect(endpoints, id, dial)
 	if err != nil {
 		return nil, err
 	}
 	s.RefuseHalf(true)
-	return &Client{store: s, agents: wire.NewPool(id.Client, dial), fronts: wire.NewFrontPool(id.Client, dial)}, nil
+	return &Client{store: s, agents: wire.NewPool(id, dial), fronts: wire.NewFrontPool(id, dial)}, nil
 }
 
 // Close ends the client's connections.

@@ -43,6 +43,8 @@ func (c *Client) callAt(ctx context.Context, g fleet.Gateway, call func(context.
 		return fmt.Errorf("the agent of %s had not finished, or did not answer: %w", g.Name, ctx.Err())
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case status.Code(err) == codes.PermissionDenied:
+		return refusal{fmt.Errorf("%s refuses: %s", g.Name, status.Convert(err).Message())}
 	case why.Given():
 		return fmt.Errorf("%s: %w", g.Name, why)
 	default:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -187,7 +188,7 @@ func insist(ctx context.Context, patience time.Duration, try func(context.Contex
 		if err == nil || trouble == nil || ctx.Err() == nil {
 			trouble = err // and not that of a try which the deadline cut short
 		}
-		if errors.As(err, new(refusal)) || errors.Is(err, store.ErrLockedOut) || errors.Is(err, store.ErrFull) {
+		if errors.As(err, new(refusal)) || errors.Is(err, store.ErrLockedOut) || errors.Is(err, store.ErrFull) || status.Code(err) == codes.PermissionDenied {
 			return nil
 		}
 		return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
@@ -36,6 +37,8 @@ func (c *Client) callHost(ctx context.Context, roles Roles, front bool, method h
 		return s, nil
 	case errors.Is(ctx.Err(), context.Canceled):
 		return nil, ctx.Err()
+	case status.Code(err) == codes.PermissionDenied:
+		return nil, refusal{fmt.Errorf("%s refuses: %s", who, status.Convert(err).Message())}
 	case why.Code == reason.LockedOut:
 		return nil, refusal{fmt.Errorf("%s: %w", who, why)}
 	case why.Given():

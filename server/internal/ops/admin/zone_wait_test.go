@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"syscall"
@@ -10,12 +9,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
 )
 
 func TestAZoneIsLookedUpUntilItsDeadlineWhileTheStoreIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, err := store.Connect([]string{"127.0.0.1"}, func() *tls.Config { return new(tls.Config) },
+		s, err := store.Connect([]string{"127.0.0.1"}, new(pki.Identity),
 			func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
 		if err != nil {
 			t.Fatal(err)

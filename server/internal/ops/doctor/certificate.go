@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 const renewWithin = 14 * 24 * time.Hour
@@ -29,6 +30,11 @@ func (e *exam) checkCertificate() (f Finding) {
 	if err := e.verify(); err != nil {
 		return fail(err.Error(), reissue)
 	}
+	if role, _ := fleet.ParseRoles(string(e.Role)); role != 0 {
+		if err := e.id.Demand(cert, role); err != nil && e.Role != Operator { // any role may look
+			return fail(err.Error(), reissue)
+		}
+	}
 	expiry := cert.NotAfter
 	if authority := e.id.AuthorityExpiry(); !authority.IsZero() && authority.Before(expiry) {
 		expiry, reissue = authority, "change the fleet's authority, as docs/design/threat-model.md says"
@@ -38,7 +44,7 @@ func (e *exam) checkCertificate() (f Finding) {
 	}
 	key := filepath.Join(e.CertDir, pki.KeyFile)
 	if info, err := os.Stat(key); err == nil && info.Mode()&0o004 != 0 {
-		return warn("every user may read the key, which can drain and steer the whole fleet", "chmod o-r "+key)
+		return warn("every user may read the key, and so act as its holder", "chmod o-r "+key)
 	}
 	return ok("it is good until %s", date(expiry))
 }

@@ -51,7 +51,7 @@ type reply struct {
 
 // callPeers tries every daemon, though a firewall may rightly keep this role from some.
 func (e *exam) callPeers() []reply {
-	pools := map[Role]*wire.Pool{Gateway: wire.NewPool(e.id.Client, nil), Front: wire.NewFrontPool(e.id.Client, nil)}
+	pools := map[Role]*wire.Pool{Gateway: wire.NewPool(e.id, nil), Front: wire.NewFrontPool(e.id, nil)}
 	defer pools[Gateway].Close()
 	defer pools[Front].Close()
 	peers := e.peers()

@@ -77,7 +77,7 @@ func (e *exam) askMember(addr string, cluster *uint64) Finding {
 }
 
 func (e *exam) withStore(endpoints []string, use func(context.Context, *store.Store) error) error {
-	s, err := store.Connect(endpoints, e.id.Client, nil)
+	s, err := store.Connect(endpoints, e.id, nil)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/textfile"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 // storeMembers is how many of the hosts run the store.
@@ -76,7 +77,11 @@ func (f Fleet) writeTicket(dir, name string, authority *pki.Authority) error {
 		return err
 	}
 	defer os.RemoveAll(certs)
-	if err := authority.Issue(certs, name, f.Hosts[name]); err != nil {
+	roles := fleet.AllRoles // the guide has the operator work on the hosts themselves
+	if !slices.Contains(f.Stores(), name) {
+		roles &^= fleet.StoreRole
+	}
+	if err := authority.IssueFor(pki.Lifetime, roles, certs, name, f.Hosts[name]); err != nil {
 		return err
 	}
 	t := Ticket{Fleet: f, Name: name, Certs: map[string][]byte{}}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 func succeed(t *testing.T, err error) {
@@ -55,7 +56,7 @@ func TestAHostKeepsItsAuthoritiesAndItsNewestCertificate(t *testing.T) {
 	addr, host := netip.MustParseAddr("10.0.0.11"), t.TempDir()
 	ticket := func(a *pki.Authority, lifetime time.Duration) Ticket {
 		dir, ticket := t.TempDir(), Ticket{Fleet: Fleet{Hosts: map[string]netip.Addr{"a": addr}}, Name: "a", Certs: map[string][]byte{}}
-		succeed(t, a.IssueFor(lifetime, dir, "a", addr))
+		succeed(t, a.IssueFor(lifetime, fleet.AllRoles, dir, "a", addr))
 		for _, name := range certFiles {
 			ticket.Certs[name] = []byte(contents(dir, name))
 		}

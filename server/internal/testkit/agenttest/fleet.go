@@ -119,15 +119,15 @@ func (f *Fleet) connect() *admin.Client { return f.AdminOf(storetest.Endpoint) }
 
 // AdminOf returns a new client whose setting 'store' has those addresses.
 func (f *Fleet) AdminOf(endpoints ...string) *admin.Client {
-	c, err := admin.Connect(endpoints, f.identity("operator"), f.network.dialer(netip.Addr{}))
+	c, err := admin.Connect(endpoints, f.identity(fleet.OperatorRole, "operator"), f.network.dialer(netip.Addr{}))
 	f.check(err)
 	f.t.Cleanup(func() { _ = c.Close() })
 	return c
 }
 
-func (f *Fleet) identity(name string, addrs ...netip.Addr) *pki.Identity {
+func (f *Fleet) identity(roles fleet.Roles, name string, addrs ...netip.Addr) *pki.Identity {
 	dir := f.t.TempDir()
-	f.check(f.authority.Issue(dir, name, addrs...))
+	f.check(f.authority.IssueFor(pki.Lifetime, roles, dir, name, addrs...))
 	id, err := pki.Load(dir)
 	f.check(err)
 	return id

@@ -75,8 +75,8 @@ func (g *Gateway) Boot() {
 // StartAgent starts an agent on the machine as it is.
 func (g *Gateway) StartAgent() {
 	f, ready := g.fleet, make(chan struct{})
-	id := f.identity(g.Name, g.Addr)
-	s, err := store.Connect([]string{storetest.Endpoint}, id.Client, f.network.dialer(g.Addr))
+	id := f.identity(fleet.GatewayRole, g.Name, g.Addr)
+	s, err := store.Connect([]string{storetest.Endpoint}, id, f.network.dialer(g.Addr))
 	f.check(err)
 	booted, drains, describing := g.machine.Load().booted, !g.WithoutUnits, g.Describing
 	system := func() orders.System {

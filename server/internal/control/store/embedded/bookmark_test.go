@@ -22,7 +22,7 @@ func TestABookmarkShowsALogThatLacksOneWrite(t *testing.T) {
 	server := storetest.Start(t, authority)
 	id, err := pki.Load(server.Certs)
 	succeed(t, err)
-	client, err := store.Dial(storetest.Endpoint, id.Client, server.Dial)
+	client, err := store.Dial(storetest.Endpoint, id, server.Dial)
 	succeed(t, err)
 	defer client.Close()
 	b := &bookmark{path: filepath.Join(t.TempDir(), "bookmark"), disk: disk(server.Dir)}

@@ -2,7 +2,6 @@ package embedded
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 const (
@@ -23,8 +23,14 @@ const (
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: deadAfter - 3*time.Second, Interval: time.Second, Count: 3}
 
 func dialMember(ctx context.Context, id *pki.Identity, addr string) (net.Conn, error) {
-	tcp := &net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitRetries}
-	return (&tls.Dialer{NetDialer: tcp, Config: id.Client()}).DialContext(ctx, "tcp", addr)
+	tcp := &net.Dialer{KeepAliveConfig: keepAlive, Control: limitRetries}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := tcp.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return id.Handshake(ctx, conn, addr, fleet.StoreRole)
 }
 
 // limitRetries ends a connection whose data goes unacknowledged, which keepalives

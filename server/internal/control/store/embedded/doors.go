@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay/fanout/lobby"
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 // etcd reads its authorities only once, so it does no TLS here. It knows only
@@ -36,7 +37,7 @@ func (m *member) openDoors(ctx context.Context) (d doors, err error) {
 	anybody := func(*tls.Conn) bool { return true }
 	err = errors.Join(
 		d.inwards(socket(m.Addr, store.ClientPort).Host, m.identity.Server("h2", "http/1.1"), anybody),
-		d.inwards(socket(m.Addr, peerPort).Host, m.identity.Server(), m.isPeer),
+		d.inwards(socket(m.Addr, peerPort).Host, m.identity.ServerFor(fleet.StoreRole), m.isPeer),
 		d.inwards(socket(m.Addr, reportPort).Host, m.identity.Server(), anybody))
 	for name, addr := range m.Members {
 		if other := socket(addr, peerPort).Host; name != m.Name {

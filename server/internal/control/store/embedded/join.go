@@ -61,7 +61,7 @@ func (m *member) withVoter(ctx context.Context, reports map[string]report, f fun
 		if !r.Led || r.Learner {
 			continue
 		}
-		voter, err := store.Dial(m.Members[name].String(), m.identity.Client, nil)
+		voter, err := store.Dial(m.Members[name].String(), m.identity, nil)
 		if err != nil {
 			return err
 		}

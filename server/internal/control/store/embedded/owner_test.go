@@ -70,7 +70,7 @@ func TestDataIsNotSetAsideUntilTheFleetInItIsSaved(t *testing.T) {
 	server := storetest.Start(t, authority)
 	id, err := pki.Load(server.Certs)
 	succeed(t, err)
-	s, err := store.Connect([]string{storetest.Endpoint}, id.Client, server.Dial)
+	s, err := store.Connect([]string{storetest.Endpoint}, id, server.Dial)
 	succeed(t, err)
 	defer s.Close()
 	succeed(t, s.Init(t.Context(), steering.Layout{Buckets: 1}, nil, nil))

@@ -107,7 +107,7 @@ func (m *member) offerSalvage(ctx context.Context) {
 	for _, addr := range m.Members {
 		endpoints = append(endpoints, addr.String())
 	}
-	s, err := store.Connect(endpoints, m.identity.Client, nil)
+	s, err := store.Connect(endpoints, m.identity, nil)
 	if err != nil {
 		return
 	}

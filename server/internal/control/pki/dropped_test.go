@@ -10,16 +10,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 func TestAClientHangsUpOnAServerWhoseAuthorityIsDropped(t *testing.T) {
-	bug := testkit.KnownBug(t, "V46")
 	synctest.Test(t, func(t *testing.T) {
 		old, dir := must(pki.NewAuthority()), t.TempDir()
 		member := issue(t, old, dir, "gw1")
-		former := must(issue(t, old, t.TempDir(), "gw2").Server().GetConfigForClient(nil))
+		former := must(issue(t, old, t.TempDir(), "gw2").Server().GetConfigForClient(new(tls.ClientHelloInfo)))
 		former.VerifyConnection = nil
 
 		near, far := net.Pipe()
@@ -28,9 +27,9 @@ func TestAClientHangsUpOnAServerWhoseAuthorityIsDropped(t *testing.T) {
 			echo := tls.Server(far, former)
 			_, _ = io.Copy(echo, echo)
 		}()
-		config := member.Client()
+		conn, config := member.ClientOf(fleet.GatewayRole, near)
 		config.ServerName = loopback.String()
-		c := tls.Client(near, config)
+		c := tls.Client(conn, config)
 		if err := c.Handshake(); err != nil {
 			t.Fatal(err)
 		}
@@ -45,7 +44,7 @@ func TestAClientHangsUpOnAServerWhoseAuthorityIsDropped(t *testing.T) {
 			t.Fatal("it has not read the new authority")
 		}
 		if _, err := c.Write([]byte{1}); err == nil {
-			bug.Errorf("a minute later it still talks to that server")
+			t.Errorf("a minute later it still talks to that server")
 		}
 	})
 }
