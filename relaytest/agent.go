@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -19,7 +20,6 @@ type worker struct {
 	ready, retiring, gone bool
 	stationary, groups    bool
 	sockets               map[uint64]*socket // the first of each group
-	lentLegs              []lentLeg          // of its next Yielded or Suspended
 	clients               map[string]bool    // accepted, and not yet noticed by Dial
 	caughtUp              uint64             // the latest probe that it has answered
 }
@@ -57,20 +57,24 @@ func (f *Fleet) admit(c *net.UnixConn) {
 
 func (f *Fleet) listenTo(w *worker) {
 	defer w.link.Close()
-	for gone := false; !gone; {
-		m, fd, err := w.link.Receive()
+	for gone, b := false, new(workerlink.Batch); !gone; {
+		m, fd, err := w.link.Next(b)
 		if errors.Is(err, workerlink.ErrMalformed) {
 			f.t.Errorf("relaytest: %v", err)
+		}
+		if fd != workerlink.NoFD {
+			workerlink.CloseDescriptor(fd)
 		}
 		gone = err != nil
 		f.mu.Lock()
 		if w.gone = gone; gone {
 			clear(w.sockets)
-			closeLegs(w.takeLegs())
-		} else if kept := f.note(w, m, fd); !kept && fd != workerlink.NoFD {
-			workerlink.CloseDescriptor(fd)
 		}
-		if m.GetDeclined() == nil && m.GetYielded() == nil && m.GetAdopted() == nil {
+		f.note(w, m)
+		for _, e := range b.Entries {
+			f.noteEntry(w, b, e)
+		}
+		if gone || m != nil && m.GetDeclined() == nil || b.Step == workerlink.StepSuspended {
 			f.news++
 		}
 		f.changed.Broadcast()
@@ -78,8 +82,28 @@ func (f *Fleet) listenTo(w *worker) {
 	}
 }
 
-// note records a worker's message, and reports whether it kept the descriptor.
-func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
+// noteEntry records what a worker says of one group, and takes over its descriptors.
+func (f *Fleet) noteEntry(w *worker, b *workerlink.Batch, e workerlink.Entry) {
+	switch p := f.passenger(b.Handoff, e.Socket); {
+	case b.Step == workerlink.StepSuspended:
+		if s := w.sockets[e.Socket]; s != nil {
+			s.handoff = b.Handoff
+			f.findVerdict(w, s)
+		}
+	case p == nil || b.Step != workerlink.StepAnswer:
+	case e.Declined:
+		p.refusal = errors.New(e.Reason)
+	case !e.HasFD:
+		p.adopted = true
+	case p.refusal == nil && len(p.legs) == len(e.Legs):
+		p.loan = e
+		return
+	}
+	closeGroup(e)
+}
+
+// note records a worker's message.
+func (f *Fleet) note(w *worker, m *workerlink.Message) {
 	switch body := m.GetBody().(type) {
 	case *workerlink.Message_Hello:
 		w.port = int(body.Hello.GetPort())
@@ -101,9 +125,6 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 		f.noteClosed(w, body.Closed.GetSocket())
 	case *workerlink.Message_Dial:
 		f.dial(w, body.Dial)
-	case *workerlink.Message_Leg:
-		w.lentLegs = append(w.lentLegs, lentLeg{body.Leg.GetCargo(), fd})
-		return true
 	case *workerlink.Message_Abandoned:
 		if s := w.sockets[body.Abandoned.GetSocket()]; s != nil {
 			f.abandoned = append(f.abandoned, s.client)
@@ -111,30 +132,11 @@ func (f *Fleet) note(w *worker, m *workerlink.Message, fd int) bool {
 	case *workerlink.Message_Retire:
 		w.retiring = true
 		f.spawn(func() { f.retire(w) })
-	case *workerlink.Message_Yielded:
-		if p := f.passenger(body.Yielded.GetHandoff(), body.Yielded.GetSocket()); p != nil && p.refusal == nil && len(p.legs) == len(w.lentLegs) {
-			p.fd, p.cargo, p.lentLegs = fd, body.Yielded.GetCargo(), w.takeLegs()
-			return true
-		}
-		closeLegs(w.takeLegs())
-	case *workerlink.Message_Suspended:
-		closeLegs(w.takeLegs())
-		if s := w.sockets[body.Suspended.GetSocket()]; s != nil {
-			s.handoff = body.Suspended.GetHandoff()
-			f.findVerdict(w, s)
-		}
-	case *workerlink.Message_Adopted:
-		if p := f.passenger(body.Adopted.GetHandoff(), body.Adopted.GetSocket()); p != nil {
-			p.adopted = true
-		}
 	case *workerlink.Message_Declined:
 		if body.Declined.GetSocket() == noSocket {
 			w.caughtUp = body.Declined.GetHandoff()
-		} else if p := f.passenger(body.Declined.GetHandoff(), body.Declined.GetSocket()); p != nil {
-			p.refusal = errors.New(body.Declined.GetReason())
 		}
 	}
-	return false
 }
 
 // findVerdict is for a socket that was suspended when its link ended.
@@ -179,7 +181,8 @@ const noSocket = 0
 func (f *Fleet) catchUp(w *worker) error {
 	f.lastHandoff++
 	probe := f.lastHandoff
-	w.yield(probe, noSocket)
+	yield := &workerlink.Yield{Handoff: probe, Socket: noSocket}
+	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Yield{Yield: yield}}, workerlink.NoFD)
 	return f.await("the worker to answer the agent", func() bool { return w.caughtUp >= probe || w.gone })
 }
 
@@ -232,9 +235,13 @@ func (f *Fleet) releaseAll(ln relay.Listener) {
 	}
 }
 
+// send is for one group. Those that are sent while the link is corked make one batch.
+func (w *worker) send(step workerlink.Step, flags workerlink.Flags, handoff uint64, e workerlink.Entry) {
+	_ = w.link.SendBatch(&workerlink.Batch{Step: step, Flags: flags, Handoff: handoff, Entries: []workerlink.Entry{e}})
+}
+
 func (w *worker) yield(handoff, cookie uint64) {
-	yield := &workerlink.Yield{Handoff: handoff, Socket: cookie, Patient: true} // as a drain with no limit does
-	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Yield{Yield: yield}}, workerlink.NoFD)
+	w.send(workerlink.StepYield, workerlink.Patient, handoff, workerlink.Entry{Socket: cookie}) // as a drain with no limit does
 }
 
 func (w *worker) adopt(handoff uint64, p *passenger) {
@@ -242,22 +249,34 @@ func (w *worker) adopt(handoff uint64, p *passenger) {
 		p.refusal = errors.New("the target's library cannot take connections to backends")
 		return
 	}
-	for i, lent := range p.lentLegs {
-		leg := &workerlink.Leg{Socket: p.legs[i].GetSocket(), Backend: p.legs[i].GetBackend(), Egress: p.legs[i].GetEgress(), Cargo: lent.cargo}
-		_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Leg{Leg: leg}}, lent.fd)
+	e := p.loan
+	e.Client, e.Service, e.GroupService, e.Legs = address(p.client), address(p.service), address(p.groupService), nil
+	for i, lent := range p.loan.Legs {
+		leg := p.legs[i].Entry(lent.FD)
+		leg.Cargo = lent.Cargo
+		e.Legs = append(e.Legs, leg)
 	}
-	adopt := &workerlink.Adopt{Handoff: handoff, Socket: p.cookie, Client: p.client, Service: p.service, Cargo: p.cargo, GroupService: p.groupService}
-	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Adopt{Adopt: adopt}}, p.fd)
+	w.send(workerlink.StepAdopt, 0, handoff, e)
+}
+
+// address is zero if text is none.
+func address(text string) netip.AddrPort {
+	a, _ := netip.ParseAddrPort(text)
+	return a
 }
 
 func (w *worker) resume(handoff uint64, s *socket) {
 	s.epoch++
-	resume := &workerlink.Resume{Handoff: handoff, Socket: s.cookie, Epoch: s.epoch}
-	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Resume{Resume: resume}}, workerlink.NoFD)
+	w.send(workerlink.StepResume, 0, handoff, workerlink.Entry{Socket: s.cookie, Epoch: s.epoch})
 }
 
 func (w *worker) release(handoff uint64, s *socket) {
 	delete(w.sockets, s.cookie)
-	release := &workerlink.Release{Handoff: handoff, Socket: s.cookie}
-	_ = w.link.Send(&workerlink.Message{Body: &workerlink.Message_Release{Release: release}}, workerlink.NoFD)
+	w.send(workerlink.StepRelease, 0, handoff, workerlink.Entry{Socket: s.cookie})
+}
+
+// cork is for "defer w.cork()()".
+func (w *worker) cork() (uncork func()) {
+	w.link.Cork()
+	return w.link.Uncork
 }

@@ -67,11 +67,9 @@ type Handoff struct {
 // A passenger is one socket of a handoff, with its legs.
 type passenger struct {
 	*socket
-	fd       int // once yielded
-	cargo    *workerlink.Cargo
-	lentLegs []lentLeg
-	adopted  bool
-	refusal  error
+	loan    workerlink.Entry // once yielded
+	adopted bool
+	refusal error
 }
 
 // Ask asks a worker for all its connections. When it returns, their Reads
@@ -94,10 +92,11 @@ func (f *Fleet) ask(w *worker, chosen func(*socket) bool) *Handoff {
 	f.lastHandoff++
 	h := &Handoff{fleet: f, id: f.lastHandoff, source: w, passengers: map[uint64]*passenger{}, kept: map[uint64]bool{}}
 	f.handoffs[h.id] = h
+	defer w.cork()()
 	for cookie, s := range w.sockets {
 		if chosen(s) && f.handoffs[s.handoff] == nil {
 			s.handoff = h.id
-			h.passengers[cookie] = &passenger{socket: s, fd: workerlink.NoFD}
+			h.passengers[cookie] = &passenger{socket: s}
 			w.yield(h.id, cookie)
 		}
 	}
@@ -140,13 +139,15 @@ func (h *Handoff) abort() error { return errors.Join(h.awaitYields(), h.decide(n
 func (h *Handoff) moveTo(target *worker) error {
 	late := h.awaitYields()
 	h.target = target
+	uncork := target.cork()
 	for _, p := range h.passengers {
-		if p.fd != workerlink.NoFD && h.fleet.handoffs[h.id] != nil {
+		if p.loan.HasFD && h.fleet.handoffs[h.id] != nil {
 			target.adopt(h.id, p)
 		}
 	}
+	uncork()
 	unanswered := h.awaitEach("the target to check the state", target, func(p *passenger) bool {
-		return p.adopted || p.fd == workerlink.NoFD
+		return p.adopted || !p.loan.HasFD
 	})
 	return errors.Join(late, unanswered, h.decide(target))
 }
@@ -156,7 +157,7 @@ func (h *Handoff) awaitYields() error {
 		return errNothingToMove
 	}
 	return h.awaitEach("the application to call Handoff", h.source, func(p *passenger) bool {
-		return p.fd != workerlink.NoFD
+		return p.loan.HasFD
 	})
 }
 
@@ -177,12 +178,14 @@ func (h *Handoff) decide(target *worker) error {
 	delete(h.fleet.handoffs, h.id)
 	h.fleet.changed.Broadcast()
 	var errs []error
+	uncork := h.source.cork()
 	for _, p := range h.passengers {
 		if p.refusal != nil {
 			errs = append(errs, fmt.Errorf("client %s: %w", p.client, p.refusal))
 		}
 		h.settle(p, target)
 	}
+	uncork()
 	errs = append(errs, h.fleet.catchUp(h.source))
 	for _, client := range h.fleet.abandoned {
 		h.refused = true
@@ -196,11 +199,8 @@ func (h *Handoff) decide(target *worker) error {
 }
 
 func (h *Handoff) settle(p *passenger, target *worker) {
-	if p.fd == workerlink.NoFD {
+	if closeGroup(p.loan); !p.loan.HasFD {
 		h.kept[p.origin] = true
-	} else {
-		workerlink.CloseDescriptor(p.fd)
-		closeLegs(p.lentLegs)
 	}
 	if p.adopted {
 		h.source.release(h.id, p.socket)
@@ -208,7 +208,7 @@ func (h *Handoff) settle(p *passenger, target *worker) {
 		target.resume(h.id, p.socket)
 		return
 	}
-	if target != nil && p.fd != workerlink.NoFD {
+	if target != nil && p.loan.HasFD {
 		h.refused = true
 		if target != h.source {
 			target.release(h.id, p.socket)

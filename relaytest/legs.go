@@ -11,19 +11,9 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-type lentLeg struct {
-	cargo *workerlink.Cargo
-	fd    int
-}
-
-func (w *worker) takeLegs() (legs []lentLeg) {
-	legs, w.lentLegs = w.lentLegs, nil
-	return legs
-}
-
-func closeLegs(legs []lentLeg) {
-	for _, leg := range legs {
-		workerlink.CloseDescriptor(leg.fd)
+func closeGroup(e workerlink.Entry) {
+	for _, fd := range workerlink.Descriptors(e) {
+		workerlink.CloseDescriptor(fd)
 	}
 }
 

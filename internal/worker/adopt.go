@@ -20,54 +20,43 @@ const maxChecks = 16384
 
 const reasonCalledOff = "the move was called off while its state was being checked"
 
-// An arrival is the legs that have come before their Adopt.
-type arrival struct {
-	legs []*workerlink.Leg
-	fds  []int
-}
-
 // adopt handles an Adopt, and takes over the descriptors.
-func (l *Listener) adopt(m *workerlink.Adopt, fd int, with arrival) {
+func (l *Listener) adopt(handoff uint64, e *workerlink.Entry) {
 	var check func([]byte) error
 	stacked := l.stacked.Load() // first, or the check could be an earlier one
-	s, err := l.unpackGroup(m, fd, with)
+	s, err := l.unpackGroup(handoff, e)
 	if err == nil {
 		check, err = l.admit(s)
 	}
 	if err != nil {
-		closeAll(append(with.fds, fd))
-		l.refuse(m, err)
+		closeAll(workerlink.Descriptors(*e))
+		l.refuse(handoff, e.Socket, e.Client, err)
 		return
 	}
 	if !s.resumed && len(s.saved) == 0 || s.closed || check == nil && CheckLayer(nil, s.saved) == nil {
 		s.vote()
 		return
 	}
-	resumed := s.resumed
+	state, resumed := s.saved, s.resumed
 	l.checks.Add(1)
 	l.pool.Go(func() {
 		defer l.checks.Add(-1)
-		if err := runCheck(check, m.GetCargo().GetState(), stacked, resumed); err != nil {
-			s.dropIf(func() bool { return s.state == offered }, func() { l.refuse(m, err) })
+		if err := runCheck(check, state, stacked, resumed); err != nil {
+			s.dropIf(func() bool { return s.state == offered }, func() { l.refuse(handoff, s.cookie, s.client, err) })
 		} else if !s.vote() {
-			// From this the agent learns how long the check takes.
-			l.send(declinedMessage(m.GetHandoff(), m.GetSocket(), reasonCalledOff))
+			l.decline(handoff, s.cookie, reasonCalledOff) // from this the agent learns how long the check takes
 		}
 	})
 }
 
-func (l *Listener) unpackGroup(m *workerlink.Adopt, fd int, with arrival) (*socket, error) {
-	s, err := l.unpack(m, fd)
-	if err != nil || len(with.legs) == 0 && m.GetGroupService() == "" {
+func (l *Listener) unpackGroup(handoff uint64, e *workerlink.Entry) (*socket, error) {
+	s, err := l.unpack(handoff, e)
+	if err != nil || len(e.Legs) == 0 && !e.GroupService.IsValid() {
 		return s, err
 	}
-	service, err := netip.ParseAddrPort(cmp.Or(m.GetGroupService(), m.GetService()))
-	if err != nil {
-		return nil, err
-	}
-	s.group = &group{members: []*socket{s}, service: service}
-	for i, sent := range with.legs {
-		leg, err := l.unpackLeg(sent, with.fds[i])
+	s.group = &group{members: []*socket{s}, service: cmp.Or(e.GroupService, e.Service)}
+	for i := range e.Legs {
+		leg, err := l.unpack(0, &e.Legs[i])
 		if err != nil {
 			return nil, err
 		}
@@ -76,21 +65,16 @@ func (l *Listener) unpackGroup(m *workerlink.Adopt, fd int, with arrival) (*sock
 	return s, nil
 }
 
-func (l *Listener) unpackLeg(m *workerlink.Leg, fd int) (*socket, error) {
-	return l.unpack(&workerlink.Adopt{
-		Socket: m.GetSocket(), Client: m.GetBackend(), Service: m.GetEgress(), Cargo: m.GetCargo(), Ticket: m.GetTicket(),
-	}, fd)
-}
-
-func (l *Listener) unpack(m *workerlink.Adopt, fd int) (*socket, error) {
-	client, clientErr := netip.ParseAddrPort(m.GetClient())
-	service, serviceErr := netip.ParseAddrPort(m.GetService())
-	if err := errors.Join(clientErr, serviceErr, unix.SetNonblock(fd, true)); err != nil {
+func (l *Listener) unpack(handoff uint64, e *workerlink.Entry) (*socket, error) {
+	if !e.Client.IsValid() || !e.Service.IsValid() {
+		return nil, errors.New("the agent gave no valid addresses for it")
+	}
+	if err := unix.SetNonblock(e.FD, true); err != nil {
 		return nil, err
 	}
-	s := newSocket(l, fd, m.GetSocket(), client, service)
-	s.handoff, s.ticket, s.adopted = m.GetHandoff(), m.GetTicket(), true
-	cargo := m.GetCargo()
+	s := newSocket(l, e.FD, e.Socket, e.Client, e.Service)
+	s.handoff, s.ticket, s.adopted = handoff, e.Ticket, true
+	cargo := e.Cargo
 	s.saved, s.unread, s.unflushed = cargo.GetState(), cargo.GetUnread(), cargo.GetUnflushed()
 	s.resumed, s.closed, s.discarded = cargo.GetResumed(), cargo.GetClosed(), cargo.GetDiscarded()
 	s.touched, s.warned = !cargo.GetUntouched(), cargo.GetWarned()
@@ -148,9 +132,9 @@ func runCheck(check func([]byte) error, state []byte, stacked, resumed bool) (er
 	return check(state)
 }
 
-func (l *Listener) refuse(m *workerlink.Adopt, reason error) {
-	l.config.Logger.Warn("relay: refused a connection's move here", "client", m.GetClient(), "reason", reason)
-	l.send(declinedMessage(m.GetHandoff(), m.GetSocket(), reason.Error()))
+func (l *Listener) refuse(handoff, cookie uint64, client netip.AddrPort, reason error) {
+	l.config.Logger.Warn("relay: refused a connection's move here", "client", client.String(), "reason", reason)
+	l.decline(handoff, cookie, reason.Error())
 }
 
 // vote accepts an Adopt, unless it has been called off meanwhile. It takes mu.
@@ -159,7 +143,7 @@ func (s *socket) vote() (voted bool) {
 	defer s.mu.Unlock()
 	if voted = s.state == offered; voted {
 		s.enter(lent)
-		s.listener.send(adoptedMessage(s))
+		s.listener.answer(s.handoff, workerlink.Entry{Socket: s.cookie})
 	}
 	return voted
 }

@@ -173,7 +173,7 @@ func (d *dial) finish(leg *socket, err error) {
 	wanted := !d.givenUp && !d.client.spent()
 	if !s.usable() || leg.fromHost && !wanted {
 		leg.giveUp(1)
-		leg.closeDescriptor()
+		workerlink.CloseDescriptor(leg.fd)
 		l.send(closedMessage(leg))
 		return
 	}

@@ -120,7 +120,8 @@ func (l *Listener) hearDialed(m *workerlink.Dialed, fd int) error {
 		}
 		return nil
 	}
-	leg, err := l.unpackLeg(m.GetLeg(), fd)
+	e := m.GetLeg().Entry(fd)
+	leg, err := l.unpack(0, &e)
 	if d == nil {
 		err = errors.New("the agent answered a Dial that was never sent")
 	} else {

@@ -11,7 +11,7 @@ import (
 // reportKept answers the Yield of a dry run, or of a drain that has moved sockets here. It lists the sockets that would decline a real one, and disturbs none.
 func (l *Listener) reportKept(y *workerlink.Yield) {
 	stayedSince := time.Since(processStart) - time.Duration(y.GetStayedFor())
-	m := declinedMessage(y.GetHandoff(), y.GetSocket(), reasonUnknown)
+	m := declinedMessage(y)
 	byReason := map[string]*workerlink.Kept{}
 	for _, s := range l.held() {
 		s.mu.Lock()

@@ -36,7 +36,7 @@ func (s *socket) linger() {
 	}
 	s.mu.Unlock()
 	if ended {
-		s.dispose(func() { s.listener.send(closedMessage(s)) })
+		s.listener.dispose([]*socket{s}, func() { s.listener.send(closedMessage(s)) })
 	}
 }
 

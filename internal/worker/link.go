@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -65,14 +66,14 @@ func (l *Listener) runLink() error {
 	link := workerlink.New(c)
 	l.greet(link)
 	defer l.unlink(link)
-	var next arrival
-	defer func() { closeAll(next.fds) }()
-	for {
-		m, fd, err := link.Receive()
-		if err != nil {
-			return err
+	for b := new(workerlink.Batch); ; {
+		m, fd, err := link.Next(b)
+		if m != nil {
+			err = l.handle(m, fd)
+		} else if len(b.Entries) > 0 {
+			err = l.handleBatch(b)
 		}
-		if err := l.handle(m, fd, &next); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -110,7 +111,7 @@ func (l *Listener) greet(link *workerlink.Link) {
 	for _, s := range l.sockets {
 		if s.suspended() && s.standsForGroup() {
 			for _, leg := range s.legs() {
-				_ = link.Show(legMessage(leg, nil), leg.fd)
+				_ = link.Show(legMessage(leg), leg.fd)
 			}
 			_ = link.Show(suspendedMessage(s), s.fd)
 		}
@@ -136,39 +137,53 @@ func (l *Listener) unlink(link *workerlink.Link) {
 	_ = link.Close()
 }
 
-func (l *Listener) handle(m *workerlink.Message, fd int, next *arrival) error {
+// handleBatch takes over b's descriptors.
+func (l *Listener) handleBatch(b *workerlink.Batch) error {
+	switch b.Step {
+	case workerlink.StepYield:
+		for i := range b.Entries {
+			if cookie := b.Entries[i].Socket; !l.ask(b.Handoff, cookie, b.Flags) {
+				l.afterAccepts(func() { l.decline(b.Handoff, cookie, reasonUnknown) })
+			}
+		}
+	case workerlink.StepAdopt:
+		for i := range b.Entries {
+			l.adopt(b.Handoff, &b.Entries[i])
+		}
+	case workerlink.StepResume:
+		for i := range b.Entries {
+			if s := l.lookup(b.Entries[i].Socket); s != nil {
+				s.resume(b.Handoff, b.Entries[i].Epoch)
+			}
+		}
+	case workerlink.StepRelease:
+		l.release(b)
+	default:
+		closeAll(workerlink.Descriptors(b.Entries...))
+		return errors.New("the agent sent an answer, which only a worker may")
+	}
+	return nil
+}
+
+// afterAccepts is for saying that a socket is unknown. The agent takes that to mean that every client that has left the kernel's queue has been reported.
+func (l *Listener) afterAccepts(say func()) {
+	l.acceptTurn.Lock()
+	defer l.acceptTurn.Unlock()
+	say()
+}
+
+func (l *Listener) handle(m *workerlink.Message, fd int) error {
 	switch body := m.GetBody().(type) {
-	case *workerlink.Message_Yield:
+	case *workerlink.Message_Yield: // of no socket
 		if len(body.Yield.GetArrived()) > 0 {
 			l.reportArrived(body.Yield)
 		} else if body.Yield.GetListKept() {
 			go l.reportKept(body.Yield)
-		} else if s := l.lookup(body.Yield.GetSocket()); s != nil {
-			s.ask(body.Yield)
 		} else {
-			// The agent takes this to mean that every client that has left the kernel's queue has been reported.
-			l.acceptTurn.Lock()
-			l.send(declinedMessage(body.Yield.GetHandoff(), body.Yield.GetSocket(), reasonUnknown))
-			l.acceptTurn.Unlock()
+			l.afterAccepts(func() { l.send(declinedMessage(body.Yield)) })
 		}
-	case *workerlink.Message_Adopt:
-		l.adopt(body.Adopt, fd, *next)
-		*next = arrival{}
-	case *workerlink.Message_Leg:
-		next.legs, next.fds = append(next.legs, body.Leg), append(next.fds, fd)
 	case *workerlink.Message_Dialed:
 		return l.hearDialed(body.Dialed, fd)
-	case *workerlink.Message_Resume:
-		if s := l.lookup(body.Resume.GetSocket()); s != nil {
-			s.resume(body.Resume.GetHandoff(), body.Resume.GetEpoch())
-		}
-	case *workerlink.Message_Release:
-		if s := l.lookup(body.Release.GetSocket()); s != nil {
-			if body.Release.GetReceipt() {
-				l.expectReceipt(body.Release.GetHandoff())
-			}
-			s.release(body.Release.GetHandoff())
-		}
 	case *workerlink.Message_Receipt:
 		l.hearReceipt(body.Receipt)
 	case *workerlink.Message_Vips:
@@ -206,14 +221,4 @@ func (l *Listener) sendLocked(m *workerlink.Message) {
 	if l.link != nil {
 		_ = l.link.Send(m, workerlink.NoFD)
 	}
-}
-
-// give answers a pending Yield, whose link is therefore still there, and takes over fds.
-func (l *Listener) give(s *socket, fds []int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for i, leg := range s.legs() {
-		_ = l.link.Give(legMessage(leg, cargoOf(leg)), fds[1+i])
-	}
-	_ = l.link.Give(yieldedMessage(s), fds[0])
 }

@@ -69,7 +69,8 @@ type Listener struct {
 	open     int       // descriptors, the listening one too, and the receipts that Retire waits for
 	check    func(state []byte) error
 	link     *workerlink.Link // nil while there is no agent
-	draining chan struct{}    // made when asked for
+	room     answerRoom
+	draining chan struct{} // made when asked for
 	dialer   dialer
 	phase    phase
 	patience context.Context // see stopAccepting

@@ -18,7 +18,7 @@ const maxReason = 512
 func helloMessage(l *Listener, listening bool) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
 		Version: workerlink.Version, Port: uint32(l.addr.Port), Capacity: uint32(capacity() - capacity()%l.place()), Listening: listening, Beacon: l.beacon.Name,
-		Stationary: l.stationary.Load(), WantsVips: true, WantsReceipts: true, Groups: true, Address: l.addr.IP.String(), Pairs: l.pairs,
+		Stationary: l.stationary.Load(), WantsVips: true, WantsReceipts: true, Groups: true, Address: l.addr.IP.String(), Pairs: l.pairs, Batches: true,
 	}}}
 }
 
@@ -47,8 +47,8 @@ func openedMessage(s *socket) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Opened{Opened: o}}
 }
 
-func legMessage(s *socket, cargo *workerlink.Cargo) *workerlink.Message {
-	return &workerlink.Message{Body: &workerlink.Message_Leg{Leg: &workerlink.Leg{Socket: s.cookie, Cargo: cargo, Ticket: s.ticket}}}
+func legMessage(s *socket) *workerlink.Message {
+	return &workerlink.Message{Body: &workerlink.Message_Leg{Leg: &workerlink.Leg{Socket: s.cookie, Ticket: s.ticket}}}
 }
 
 func dialMessage(request, cookie uint64, backend netip.AddrPort) *workerlink.Message {
@@ -75,40 +75,15 @@ func suspendedMessage(s *socket) *workerlink.Message {
 	}}}
 }
 
-func cargoOf(s *socket) *workerlink.Cargo {
-	cargo := &workerlink.Cargo{
-		State: s.saved, Unread: s.unread, Unflushed: s.unflushed,
-		Resumed: s.resumed, WriteClosed: s.writeClosed, Closed: s.closed, Untouched: !s.touched,
-		Patience: int64(s.patience), Ahead: s.ahead, Failure: uint32(s.errno()), Discarded: s.discarded, Warned: s.warned,
-	}
-	if s.touched || s.ownLinger != nil || s.listener.config.Control != nil {
-		if own := s.lingerOption(); own.Onoff != 0 {
-			cargo.Linger = &own.Linger
-		}
-	}
-	return cargo
-}
-
 func (s *socket) errno() (errno syscall.Errno) {
 	errors.As(s.broken, &errno)
 	return errno
 }
 
-func yieldedMessage(s *socket) *workerlink.Message {
-	return &workerlink.Message{Body: &workerlink.Message_Yielded{Yielded: &workerlink.Yielded{
-		Handoff: s.handoff, Socket: s.cookie, Cargo: cargoOf(s),
-	}}}
-}
-
-func adoptedMessage(s *socket) *workerlink.Message {
-	return &workerlink.Message{Body: &workerlink.Message_Adopted{Adopted: &workerlink.Adopted{
-		Handoff: s.handoff, Socket: s.cookie,
-	}}}
-}
-
-func declinedMessage(handoff, cookie uint64, reason string) *workerlink.Message {
+// declinedMessage answers a Yield that asks about the worker, and not for a socket.
+func declinedMessage(y *workerlink.Yield) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Declined{Declined: &workerlink.Declined{
-		Handoff: handoff, Socket: cookie, Reason: sendable(reason),
+		Handoff: y.GetHandoff(), Socket: y.GetSocket(), Reason: reasonUnknown,
 	}}}
 }
 

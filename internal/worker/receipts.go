@@ -20,7 +20,7 @@ const aGlance = 100 * time.Millisecond
 
 // reportArrived says how many of the sockets have yet to be taken up.
 func (l *Listener) reportArrived(y *workerlink.Yield) {
-	m := declinedMessage(y.GetHandoff(), y.GetSocket(), reasonUnknown)
+	m := declinedMessage(y)
 	for _, cookie := range y.GetArrived() {
 		if s := l.lookup(cookie); s != nil && s.holdsUpReceipt() {
 			m.GetDeclined().Resuming++

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/nolinger"
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
@@ -142,18 +143,6 @@ func (s *socket) stopWaiting() {
 	}
 }
 
-// closeDescriptor is for a socket that is gone, and needs no lock.
-func (s *socket) closeDescriptor() {
-	if s.watched {
-		s.listener.poller.Forget(s.fd)
-	}
-	if s.file != nil {
-		_ = s.file.Close()
-	} else {
-		workerlink.CloseDescriptor(s.fd)
-	}
-}
-
 // enter changes the state, ends what belonged to the last one, and starts what the next calls for.
 func (s *socket) enter(next state) {
 	if s.state == served {
@@ -253,14 +242,30 @@ func (s *socket) interrupt() {
 	}
 }
 
-// dispose closes the descriptor of a socket that is gone, and then calls report, if any.
-// It is called without mu, because it waits for the goroutines that enter has interrupted.
-func (s *socket) dispose(report func()) {
-	s.closeDescriptor()
-	s.listener.spares.refill()
-	socketsInProcess.Add(-1)
+// dispose closes the descriptors of sockets that are gone, and then calls report, if any.
+// It is called without their locks, because it waits for the goroutines that enter has interrupted.
+func (l *Listener) dispose(gone []*socket, report func()) {
+	if len(gone) == 0 {
+		return
+	}
+	fds := make([]int, 0, len(gone))
+	for _, s := range gone {
+		if s.watched {
+			l.poller.Forget(s.fd)
+		}
+		if s.file != nil {
+			_ = s.file.Close()
+		} else {
+			fds = append(fds, s.fd)
+		}
+	}
+	nolinger.Close(fds...)
+	l.spares.refill()
+	socketsInProcess.Add(-int64(len(gone)))
 	if report != nil {
 		report()
 	}
-	s.listener.descriptorClosed()
+	for range gone {
+		l.descriptorClosed()
+	}
 }

@@ -45,5 +45,5 @@ func grows(total *atomic.Int64, by int) int {
 
 // Share has the link draw on a. Call it before the link is used.
 func (l *Link) Share(a *Allowance) {
-	l.allowance, l.rights.tab.Of = a, a
+	l.allowance, l.rights.tab.Of, l.legs.Of = a, a, a
 }

@@ -25,6 +25,7 @@ const (
 	headerSize = 4
 	// maxRights is how many descriptors the kernel passes in one call.
 	maxRights = 253
+	readSize  = 64 << 10
 	// closeGrace bounds how long Close waits for a peer that is not reading.
 	closeGrace = 100 * time.Millisecond
 )
@@ -36,28 +37,35 @@ type Link struct {
 	wake    chan struct{} // tells the writer to look at the queue
 	stopped chan struct{} // closed when the writer has ended
 	hungUp  atomic.Bool
+	flat    atomic.Bool // the peer has shown that it knows frames
+
+	maxGathering time.Duration
 
 	allowance *Allowance
 
-	mu    sync.Mutex
-	queue batch
-	err   error // why the link takes no more messages
-	corks int
+	mu        sync.Mutex
+	queue     queue
+	gathering gathering
+	err       error // why the link takes no more messages
+	corks     int
 
 	receiving sync.Mutex
 	rights    rightsReader
 	frames    *bufio.Reader // reads from rights
+	joiner    Joiner
+	legs      Tab // the joiner's
 }
 
 // New takes over c. The link must be closed.
 func New(c *net.UnixConn) *Link {
 	l := &Link{
-		conn:    c,
-		wake:    make(chan struct{}, 1),
-		stopped: make(chan struct{}),
-		rights:  rightsReader{conn: c, control: make([]byte, rightsSpace)},
+		conn:         c,
+		maxGathering: maxGathering,
+		wake:         make(chan struct{}, 1),
+		stopped:      make(chan struct{}),
+		rights:       rightsReader{conn: c, control: make([]byte, rightsSpace)},
 	}
-	l.frames = bufio.NewReaderSize(&l.rights, 64<<10)
+	l.frames = bufio.NewReaderSize(&l.rights, readSize)
 	go l.write()
 	return l
 }
@@ -71,8 +79,9 @@ func (l *Link) Close() error {
 
 	l.receiving.Lock()
 	defer l.receiving.Unlock()
-	closeAll(l.rights.fds)
-	l.rights.fds = nil
+	closeAll(append(l.rights.fds, Descriptors(l.joiner.Legs...)...))
+	l.rights.fds, l.joiner.Legs = nil, nil
+	_ = l.legs.Set(0, 0)
 	return l.rights.tab.Set(0, 0)
 }
 
@@ -98,7 +107,7 @@ func (l *Link) hangUp() {
 	_ = l.conn.Close()
 }
 
-// refuse makes Send fail from now on, and the writer end after its next batch.
+// refuse makes Send fail from now on, and the writer end once it has sent what is queued.
 func (l *Link) refuse(cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -27,14 +27,14 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func openDescriptors(t *testing.T) int {
+func openDescriptors(t testing.TB) int {
 	entries, err := os.ReadDir("/proc/self/fd")
 	check(t, err)
 	return len(entries)
 }
 
 // pair returns a link and its peer. The test fails if it leaks a descriptor.
-func pair(t *testing.T) (*Link, *net.UnixConn) {
+func pair(t testing.TB) (*Link, *net.UnixConn) {
 	before := openDescriptors(t)
 	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	check(t, err)
@@ -56,7 +56,7 @@ func pair(t *testing.T) (*Link, *net.UnixConn) {
 	return link, ends[1]
 }
 
-func links(t *testing.T) (a, b *Link) {
+func links(t testing.TB) (a, b *Link) {
 	a, peer := pair(t)
 	b = New(peer)
 	t.Cleanup(func() { b.Close() })
@@ -207,4 +207,7 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func decode(r *bufio.Reader) (*Message, error) { return (&Link{frames: r}).next() }
+func decode(r *bufio.Reader) (*Message, error) {
+	m, _, err := (&Link{frames: r, rights: rightsReader{fds: []int{0}}}).next(nil)
+	return m, err
+}

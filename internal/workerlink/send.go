@@ -1,23 +1,18 @@
 package workerlink
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"runtime"
 	"syscall"
 	"time"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tidewater/relay/internal/scratch"
 )
 
 const (
 	maxQueuedBytes       = 256 << 20
 	maxQueuedDescriptors = 8192
-	// maxSpareBytes is the largest buffer that is kept for the next batch.
+	// maxSpareBytes is the largest buffer that is kept for the next queue.
 	maxSpareBytes = 64 << 10
 )
 
@@ -54,7 +49,7 @@ func (l *Link) Show(m *Message, fd int) error { return l.post(m, fd, false) }
 // SendFirst sends m on a connection that has no Link yet, and returns when the
 // kernel has it. It too needs no spare descriptor.
 func SendFirst(c *net.UnixConn, m *Message, fd int) error {
-	var b batch
+	var b queue
 	if err := b.add(m, fd, false); err != nil {
 		return err
 	}
@@ -63,29 +58,37 @@ func SendFirst(c *net.UnixConn, m *Message, fd int) error {
 
 func (l *Link) post(m *Message, fd int, given bool) error {
 	err := l.enqueue(m, fd, given)
-	if err != nil && l.failure() == nil {
-		l.fail(err)
+	if err != nil {
+		l.failOnce(err)
 	}
 	return err
+}
+
+// failOnce lets a link that is closing send what it has.
+func (l *Link) failOnce(cause error) {
+	if l.failure() == nil {
+		l.fail(cause)
+	}
 }
 
 func (l *Link) enqueue(m *Message, fd int, given bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.err != nil {
-		return l.err
-	}
-	if len(l.queue.bytes) > maxQueuedBytes || len(l.queue.fds) >= maxQueuedDescriptors {
-		return errQueueFull
+	if err := l.checkRoomLocked(); err != nil {
+		return err
 	}
 	if l.corks == 0 {
 		defer l.wakeWriter()
 	}
-	l.queue.tab.Of = l.allowance
-	if err := l.queue.payFor(m, given && fd != NoFD); err != nil {
-		return err
-	}
 	return l.queue.add(m, fd, given)
+}
+
+func (l *Link) checkRoomLocked() error {
+	l.queue.tab.Of = l.allowance
+	if l.err == nil && (len(l.queue.bytes) > maxQueuedBytes || len(l.queue.fds) >= maxQueuedDescriptors) {
+		return errQueueFull
+	}
+	return l.err
 }
 
 // Cork holds messages back until Uncork, so that they wake the peer once. That
@@ -105,19 +108,22 @@ func (l *Link) Uncork() {
 	}
 }
 
-// write sends whatever has been queued while it was sending the last batch.
+// write sends whatever has been queued while it was sending the last queue.
 func (l *Link) write() {
 	defer close(l.stopped)
 	defer l.hangUp()
-	var b batch
+	var b queue
 	for range l.wake {
-		runtime.Gosched() // whoever else is about to answer joins this batch
-		l.mu.Lock()
+		if l.mu.Lock(); !l.queue.endsInFrame { // which is whole, and has frozen clients waiting
+			l.mu.Unlock()
+			runtime.Gosched() // whoever else is about to send joins in
+			l.mu.Lock()
+		}
 		b, l.queue = l.queue, b
 		last := l.err != nil
 		l.mu.Unlock()
 
-		if err := l.writeBatch(&b); err != nil {
+		if err := l.writeQueue(&b); err != nil {
 			l.fail(fmt.Errorf("workerlink: send: %w", err))
 		}
 		b.reset()
@@ -127,7 +133,7 @@ func (l *Link) write() {
 	}
 }
 
-func (l *Link) writeBatch(b *batch) error {
+func (l *Link) writeQueue(b *queue) error {
 	start, most := 0, maxRights
 	if len(b.given) < len(b.fds) {
 		most = 1 // some are only shown
@@ -160,63 +166,4 @@ func writeWithRights(c *net.UnixConn, p []byte, fds []int) error {
 		_, err = c.Write(p[n:])
 	}
 	return err
-}
-
-// A batch is a run of framed messages, and their descriptors.
-type batch struct {
-	bytes   []byte
-	fds     []int
-	given   []int // those that it must close
-	offsets []int // where the message of each descriptor starts
-	tab     Tab
-}
-
-// payFor comes before add.
-func (b *batch) payFor(m *Message, withDescriptor bool) error {
-	if b.tab.Of == nil {
-		return nil
-	}
-	descriptors := len(b.given)
-	if withDescriptor {
-		descriptors++
-	}
-	return b.tab.Set(descriptors, len(b.bytes)+proto.Size(m))
-}
-
-func (b *batch) add(m *Message, fd int, given bool) error {
-	if m.GetBody() == nil || carriesDescriptor(m) != (fd != NoFD) {
-		return fmt.Errorf("workerlink: cannot send %T with descriptor %d", m.GetBody(), fd)
-	}
-	size := proto.Size(m)
-	if size > MaxMessage {
-		return fmt.Errorf("workerlink: cannot send %d bytes: the limit is %d", size, MaxMessage)
-	}
-	if need := len(b.bytes) + headerSize + size; need > max(cap(b.bytes), maxSpareBytes) {
-		small := b.bytes
-		b.bytes = append(scratch.Get(need), small...)
-		scratch.Put(small)
-	}
-	framed := binary.BigEndian.AppendUint32(b.bytes, uint32(size))
-	framed, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(framed, m)
-	if err != nil {
-		return fmt.Errorf("workerlink: encode %T: %w", m.GetBody(), err)
-	}
-	if fd != NoFD {
-		b.fds, b.offsets = append(b.fds, fd), append(b.offsets, len(b.bytes))
-	}
-	if fd != NoFD && given {
-		b.given = append(b.given, fd)
-	}
-	b.bytes = framed
-	return nil
-}
-
-func (b *batch) reset() {
-	closeAll(b.given)
-	_ = b.tab.Set(0, 0)
-	b.bytes, b.fds, b.given, b.offsets = b.bytes[:0], b.fds[:0], b.given[:0], b.offsets[:0]
-	if cap(b.bytes) > maxSpareBytes {
-		scratch.Put(b.bytes)
-		b.bytes = nil
-	}
 }

@@ -559,6 +559,9 @@ type Hello struct {
 	Pairs bool `protobuf:"varint,10,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	// The worker understands Receipt.
 	WantsReceipts bool `protobuf:"varint,15,opt,name=wants_receipts,json=wantsReceipts,proto3" json:"wants_receipts,omitempty"`
+	// The worker understands batches, which are flat frames that each stand for many messages of
+	// one handoff. It may send them once it has been sent one. See docs/reference/worker-protocol.md.
+	Batches       bool `protobuf:"varint,16,opt,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +669,13 @@ func (x *Hello) GetPairs() bool {
 func (x *Hello) GetWantsReceipts() bool {
 	if x != nil {
 		return x.WantsReceipts
+	}
+	return false
+}
+
+func (x *Hello) GetBatches() bool {
+	if x != nil {
+		return x.Batches
 	}
 	return false
 }
@@ -2406,7 +2416,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x05evict\x18\x1b \x01(\v2\x13.relay.worker.EvictH\x00R\x05evict\x121\n" +
 	"\areceipt\x18\x1e \x01(\v2\x15.relay.worker.ReceiptH\x00R\areceipt\x12%\n" +
 	"\x03leg\x18\x18 \x01(\v2\x11.relay.worker.LegH\x00R\x03legB\x06\n" +
-	"\x04bodyJ\x04\b\f\x10\x0f\"\xb5\x02\n" +
+	"\x04bodyJ\x04\b\f\x10\x0f\"\xcf\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x1a\n" +
@@ -2422,7 +2432,8 @@ const file_worker_proto_rawDesc = "" +
 	"\aaddress\x18\t \x01(\tR\aaddress\x12\x14\n" +
 	"\x05pairs\x18\n" +
 	" \x01(\bR\x05pairs\x12%\n" +
-	"\x0ewants_receipts\x18\x0f \x01(\bR\rwantsReceipts\":\n" +
+	"\x0ewants_receipts\x18\x0f \x01(\bR\rwantsReceipts\x12\x18\n" +
+	"\abatches\x18\x10 \x01(\bR\abatches\":\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05dials\x18\x02 \x01(\bR\x05dials\"\x81\x01\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,29 +28,28 @@ type reader struct {
 	*workerServer
 	ready    bool
 	retiring bool
-	heard    []task    // and not yet passed to the loop
-	legs     []*socket // of the next Yielded or Suspended
+	heard    []task           // and not yet passed to the loop
+	next     workerlink.Batch // the last that was read
 
 	batch     *answers // the last in heard, while that has batchEnds tasks
 	batchEnds int
 
 	share    *share
 	tab      workerlink.Tab
-	received int            // descriptors that are on it
-	cargoes  workerlink.Tab // those of legs
+	received int // descriptors that are on it
 
 	hadClient, stoodIn bool // see standIn
 
 	unmovable map[uint64]bool // the worker's sockets that the ledger does not have
 }
 
-// hearAll passes on the messages that came together, and so wakes the loop once for them.
+// hearAll passes on the messages that came together, and so wakes the loop once for them. A whole batch waits for no other.
 func (s *reader) hearAll(w *worker) error {
 	s.ops.errands.await(s.mail.ctx, w.uid, maxErrands)
 	defer s.passOn()
 	defer s.settle(w)
 	for n := 1; ; n++ {
-		if err := s.hear(w); err != nil || n == maxHeard || !w.link.Buffered() {
+		if err := s.hear(w); err != nil || n == maxHeard || len(s.next.Entries) > 1 || !w.link.Buffered() {
 			return err
 		}
 	}
@@ -59,10 +59,10 @@ func (s *reader) post(ev handoff.Event) {
 	s.heard = append(s.heard, task{run: func(l *loop) { l.step(ev) }})
 }
 
-// gather adds an answer to the batch that was heard last, or begins another.
-func (s *reader) gather(w *worker, id uint64, a answer) {
-	if s.batch == nil || s.batchEnds != len(s.heard) || s.batch.handoff != handoff.ID(id) {
-		batch := &answers{from: w, handoff: handoff.ID(id)}
+// gather returns room for n answers, in the batch that was heard last or in a new one.
+func (s *reader) gather(w *worker, id handoff.ID, n int) []answer {
+	if s.batch == nil || s.batchEnds != len(s.heard) || s.batch.handoff != id {
+		batch := &answers{from: w, handoff: id}
 		s.heard = append(s.heard, task{run: func(l *loop) { l.hearAnswers(*batch) }, abandon: func() {
 			for _, a := range batch.all {
 				s.ops.letGo(a.lent)
@@ -70,7 +70,8 @@ func (s *reader) gather(w *worker, id uint64, a answer) {
 		}})
 		s.batch, s.batchEnds = batch, len(s.heard)
 	}
-	s.batch.all = append(s.batch.all, a)
+	s.batch.all = append(s.batch.all, make([]answer, n)...)
+	return s.batch.all[len(s.batch.all)-n:]
 }
 
 func (s *reader) passOn() {
@@ -81,12 +82,11 @@ func (s *reader) passOn() {
 }
 
 func (s *reader) hear(w *worker) error {
-	m, fd, err := w.link.Receive()
-	if err == nil {
-		err = s.charge(fd)
-	}
+	m, fd, err := w.link.Next(&s.next)
 	if err != nil {
 		return err
+	} else if m == nil {
+		return s.hearBatch(w, &s.next)
 	}
 	switch body := m.Body.(type) {
 	case *workerlink.Message_Opened:
@@ -116,27 +116,44 @@ func (s *reader) hear(w *worker) error {
 		s.counters.add(connectionsAbandoned, 1)
 		s.log.Error("a server closed a connection instead of handing it off", "port", w.port, "pid", w.pid, "on_arrival", body.Abandoned.Arrived)
 		s.post(handoff.Abandoned{Worker: w.id, Socket: socketID(w.port, body.Abandoned.Socket), Arrived: body.Abandoned.Arrived})
-	case *workerlink.Message_Adopted:
-		s.standIn(w, true)
-		s.gather(w, body.Adopted.Handoff, answer{socket: socketID(w.port, body.Adopted.Socket)})
-	case *workerlink.Message_Declined:
-		if d := body.Declined; d.Socket == 0 || d.GivenUp {
-			s.heard = append(s.heard, task{run: func(l *loop) { l.hearDeclined(w, d) }})
-		} else {
-			s.gather(w, d.Handoff, answer{socket: socketID(w.port, d.Socket), declined: declinedBecause(d.Reason)})
-		}
+	case *workerlink.Message_Declined: // of no loan
+		s.heard = append(s.heard, task{run: func(l *loop) { l.hearDeclined(w, body.Declined) }})
 	case *workerlink.Message_Dial:
 		return s.hearDial(w, body.Dial)
-	case *workerlink.Message_Leg:
-		return s.hearLeg(w, body.Leg, fd)
-	case *workerlink.Message_Yielded:
-		lent := s.withLegs(&socket{id: socketID(w.port, body.Yielded.Socket), fd: fd, user: w.uid, cargo: body.Yielded.Cargo})
-		s.gather(w, body.Yielded.Handoff, s.borrowGroup(w, lent))
-	case *workerlink.Message_Suspended:
-		return s.hearSuspended(w, body.Suspended, fd)
 	default:
 		s.ops.close(&socket{fd: fd})
 		return fmt.Errorf("a worker may not send %T", body)
+	}
+	return nil
+}
+
+// hearBatch takes over b's descriptors.
+func (s *reader) hearBatch(w *worker, b *workerlink.Batch) error {
+	if len(b.Entries) == 0 {
+		return nil
+	}
+	err := s.charge(b.Entries)
+	if b.Step != workerlink.StepAnswer && b.Step != workerlink.StepSuspended {
+		err = errors.New("a worker may not send a request or a verdict")
+	}
+	if err != nil {
+		s.ops.fds.Close(workerlink.Descriptors(b.Entries...)...)
+		return err
+	}
+	if b.Step == workerlink.StepSuspended { // which comes alone
+		return s.hearSuspended(w, w.loan(b.Handoff, b.Entries[0].Socket), w.lent(&b.Entries[0]))
+	}
+	s.standIn(w, slices.ContainsFunc(b.Entries, func(e workerlink.Entry) bool { return !e.HasFD && !e.Declined }))
+	all := s.gather(w, handoff.ID(b.Handoff), len(b.Entries))
+	for i := range b.Entries {
+		switch e := &b.Entries[i]; {
+		case e.HasFD:
+			all[i] = s.borrowGroup(w, w.lent(e))
+		case e.Declined:
+			all[i] = answer{socket: socketID(w.port, e.Socket), declined: declinedBecause(e.Reason)}
+		default:
+			all[i] = answer{socket: socketID(w.port, e.Socket)}
+		}
 	}
 	return nil
 }
@@ -167,9 +184,7 @@ func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {
 	return nil
 }
 
-func (s *reader) hearSuspended(w *worker, p *workerlink.Suspended, fd int) error {
-	sock := s.withLegs(&socket{id: socketID(w.port, p.Socket), fd: fd, user: w.uid, ticket: p.Ticket})
-	loan := w.loan(p.Handoff, p.Socket)
+func (s *reader) hearSuspended(w *worker, loan handoff.Loan, sock *socket) error {
 	adopted, err := s.examineSuspended(sock, w.port)
 	for _, leg := range sock.legs {
 		_, legErr := s.examineSuspended(leg, w.port)

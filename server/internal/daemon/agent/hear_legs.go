@@ -6,8 +6,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -31,23 +29,13 @@ func parseBackend(text string) (netip.AddrPort, error) {
 	return netip.AddrPortFrom(backend.Addr().Unmap().WithZone(""), backend.Port()), err
 }
 
-func (s *reader) hearLeg(w *worker, leg *workerlink.Leg, fd int) error {
-	s.legs = append(s.legs, &socket{id: socketID(w.port, leg.Socket), fd: fd, user: w.uid, cargo: leg.Cargo, ticket: leg.Ticket})
-	if len(s.legs) > handoff.MaxLegs {
-		return fmt.Errorf("a group may have only %d legs", handoff.MaxLegs)
+// lent returns the group that w has sent as e.
+func (w *worker) lent(e *workerlink.Entry) *socket {
+	s := &socket{id: socketID(w.port, e.Socket), fd: e.FD, user: w.uid, cargo: e.Cargo, ticket: e.Ticket}
+	for i := range e.Legs {
+		s.legs = append(s.legs, w.lent(&e.Legs[i]))
 	}
-	size := 0
-	for _, leg := range s.legs {
-		size += proto.Size(leg.cargo) + len(leg.ticket)
-	}
-	return s.cargoes.Set(0, size)
-}
-
-// withLegs gives first the legs that came before it.
-func (s *reader) withLegs(first *socket) *socket {
-	first.legs, s.legs = s.legs, nil
-	_ = s.cargoes.Set(0, 0)
-	return first
+	return s
 }
 
 // addLegs completes the report of a group. Only a leg may have a port that is not its worker's.

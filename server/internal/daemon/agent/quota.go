@@ -56,28 +56,23 @@ func (q *linkQuota) giveBack(s *share) {
 	s.links--
 }
 
-// charge counts a descriptor that has come against its user's share.
-func (s *reader) charge(fd int) error {
-	if fd == workerlink.NoFD {
-		return nil
+// charge counts the descriptors that have come against their user's share.
+func (s *reader) charge(entries []workerlink.Entry) error {
+	for i := range entries {
+		if entries[i].HasFD {
+			s.received += 1 + len(entries[i].Legs)
+		}
 	}
-	s.received++
-	err := s.tab.Set(s.received, 0)
-	if err != nil {
-		s.ops.close(&socket{fd: fd})
-	}
-	return err
+	return s.tab.Set(s.received, 0)
 }
 
-// settle ends that once each is either a loan, which the Node bounds, or closed. Legs stay on the tab until their group has come.
+// settle ends that once each is either a loan, which the Node bounds, or closed.
 func (s *reader) settle(w *worker) {
-	if s.received == len(s.legs) {
+	if s.received == 0 {
 		return
 	}
 	paid := s.tab
-	_ = paid.Set(s.received-len(s.legs), 0)
-	s.tab, s.received = workerlink.Tab{Of: paid.Of}, len(s.legs)
-	_ = s.tab.Set(s.received, 0)
+	s.tab, s.received = workerlink.Tab{Of: paid.Of}, 0
 	pay := func() { s.ops.errands.do(w.uid, func() { _ = paid.Set(0, 0) }) }
 	s.heard = append(s.heard, task{run: func(*loop) { pay() }})
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"net/netip"
+	"sync"
 
 	wl "github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -46,43 +47,61 @@ func (w *worker) send(m *wl.Message, fd int) {
 	}
 }
 
-func (w *worker) yield(id handoff.ID, u handoff.Urgency, sockets ...handoff.SocketID) {
-	for _, s := range sockets {
-		w.send(&wl.Message{Body: &wl.Message_Yield{Yield: &wl.Yield{
-			Handoff: uint64(id), Socket: cookieOf(s),
-			Unhurried: u == handoff.Unhurried, Patient: u == handoff.Awaited || u == handoff.Overdue, Overdue: u == handoff.Overdue,
-		}}}, wl.NoFD)
+// sendBatch is for n groups, whose entries it has made.
+func (w *worker) sendBatch(b wl.Batch, n int, entry func(i int) wl.Entry) {
+	if w == nil {
+		return
 	}
+	room := entries.Get().(*wl.Batch)
+	defer entries.Put(room)
+	b.Entries = room.Entries[:0]
+	for i := range n {
+		b.Entries = append(b.Entries, entry(i))
+	}
+	*room = b
+	_ = w.link.SendBatch(room) // as in send
+	clear(room.Entries)
+}
+
+var entries = sync.Pool{New: func() any { return new(wl.Batch) }}
+
+func (w *worker) yield(id handoff.ID, u handoff.Urgency, sockets ...handoff.SocketID) {
+	flags := wl.Unhurried.If(u == handoff.Unhurried) | wl.Patient.If(u == handoff.Awaited || u == handoff.Overdue) | wl.Overdue.If(u == handoff.Overdue)
+	w.sendBatch(wl.Batch{Step: wl.StepYield, Flags: flags, Handoff: uint64(id)}, len(sockets), func(i int) wl.Entry {
+		return wl.Entry{Socket: cookieOf(sockets[i])}
+	})
 }
 
 func (w *worker) adopt(id handoff.ID, sockets ...*socket) {
-	for _, s := range sockets {
-		for _, leg := range s.legs {
-			m := legMessage(leg.id, leg.flow)
-			m.Cargo, m.Ticket = leg.cargo, leg.ticket
-			w.send(&wl.Message{Body: &wl.Message_Leg{Leg: m}}, leg.fd)
-		}
-		service, _ := s.service.MarshalText() // empty if it is zero
-		w.send(&wl.Message{Body: &wl.Message_Adopt{Adopt: &wl.Adopt{
-			Handoff: uint64(id), Socket: cookieOf(s.id),
-			Client: s.flow.Client.String(), Service: s.flow.Service.String(),
-			Cargo: s.cargo, Ticket: s.ticket, GroupService: string(service),
-		}}}, s.fd)
+	w.sendBatch(wl.Batch{Step: wl.StepAdopt, Handoff: uint64(id)}, len(sockets), func(i int) wl.Entry { return offer(sockets[i]) })
+}
+
+func offer(s *socket) wl.Entry {
+	e := wl.Entry{
+		Socket: cookieOf(s.id), FD: s.fd, HasFD: true, Cargo: s.cargo, Ticket: s.ticket,
+		Client: s.flow.Client, Service: s.flow.Service, GroupService: s.service,
 	}
+	for _, leg := range s.legs {
+		e.Legs = append(e.Legs, offer(leg))
+	}
+	return e
 }
 
 // resume takes verdicts of one handoff.
 func (w *worker) resume(verdicts ...handoff.Verdict) {
-	for _, v := range verdicts {
-		resume := &wl.Resume{Handoff: uint64(v.Handoff), Socket: cookieOf(v.Socket), Epoch: uint32(v.Epoch)}
-		w.send(&wl.Message{Body: &wl.Message_Resume{Resume: resume}}, wl.NoFD)
+	if len(verdicts) > 0 {
+		w.sendBatch(wl.Batch{Step: wl.StepResume, Handoff: uint64(verdicts[0].Handoff)}, len(verdicts), func(i int) wl.Entry {
+			return wl.Entry{Socket: cookieOf(verdicts[i].Socket), Epoch: uint32(verdicts[i].Epoch)}
+		})
 	}
 }
 
 // release takes loans of one handoff.
 func (w *worker) release(receipt bool, loans ...handoff.Loan) {
-	for _, l := range loans {
-		w.send(&wl.Message{Body: &wl.Message_Release{Release: &wl.Release{Handoff: uint64(l.Handoff), Socket: cookieOf(l.Socket), Receipt: receipt}}}, wl.NoFD)
+	if len(loans) > 0 {
+		w.sendBatch(wl.Batch{Step: wl.StepRelease, Flags: wl.WithReceipt.If(receipt), Handoff: uint64(loans[0].Handoff)}, len(loans), func(i int) wl.Entry {
+			return wl.Entry{Socket: cookieOf(loans[i].Socket)}
+		})
 	}
 }
 

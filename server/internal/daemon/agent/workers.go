@@ -86,12 +86,11 @@ func (s *workerServer) serve(ctx context.Context, w *worker, share *share) {
 		}()
 	}
 	r := reader{workerServer: s, unmovable: map[uint64]bool{}, share: share}
-	r.tab.Of, r.cargoes.Of = &share.Allowance, &share.Allowance
+	r.tab.Of = &share.Allowance
 	for err == nil {
 		err = r.hearAll(w)
 	}
-	s.ops.close(r.legs...)
-	_, _ = r.tab.Set(0, 0), r.cargoes.Set(0, 0)
+	_ = r.tab.Set(0, 0)
 	share.unmovable.Add(-int64(len(r.unmovable)))
 	if s.mail.ctx.Err() == nil && !errors.Is(err, io.EOF) {
 		s.counters.add(loss, 1)

@@ -13,6 +13,7 @@ import (
 // A link is the agent's end of an [host.Link].
 type link struct {
 	worker *Worker
+	joiner workerlink.Joiner
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -53,6 +54,24 @@ func (l *link) Receive() (*workerlink.Message, int, error) {
 	next := l.queue[0]
 	l.queue = l.queue[1:]
 	return next.message, next.fd, nil
+}
+
+func (l *link) Next(b *workerlink.Batch) (*workerlink.Message, int, error) {
+	b.Entries = nil
+	m, fd, err := l.Receive()
+	if joined, err := l.joiner.Join(b, m, fd); joined {
+		return nil, workerlink.NoFD, err
+	}
+	return m, fd, err
+}
+
+func (l *link) SendBatch(b *workerlink.Batch) error {
+	for m, fd := range b.Messages() {
+		if err := l.Send(m, fd); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *link) Buffered() bool {

@@ -239,10 +239,12 @@ type Workers interface {
 // A Link is a [workerlink.Link].
 type Link interface {
 	Receive() (m *workerlink.Message, fd int, err error)
+	Next(*workerlink.Batch) (m *workerlink.Message, fd int, err error)
 	Buffered() bool
 	Share(*workerlink.Allowance)
 	SetReadDeadline(time.Time) error
 	Send(m *workerlink.Message, fd int) error
+	SendBatch(*workerlink.Batch) error
 	Cork()
 	Uncork()
 	Close() error
