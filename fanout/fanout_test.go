@@ -167,8 +167,8 @@ func TestLeavingKeepsOthersSubscribed(t *testing.T) {
 		}
 	}
 	readers[2].Leave()
-	if w.sync(); len(w.topics) != 0 || len(w.session.topics) != 0 {
-		t.Errorf("topics left: %v, and at the router %v", w.topics, w.session.topics)
+	if w.sync(); len(w.topics) != 0 || len(w.session.routes) != 0 {
+		t.Errorf("topics left: %v, and at the router %v", w.topics, w.session.routes)
 	}
 }
 

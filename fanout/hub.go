@@ -24,6 +24,8 @@ type Hub struct {
 	behind   errand            // subscribers that are owed what only the archive has
 
 	requests  [][]byte
+	pressing  bool          // somebody waits for one of them
+	asked     bool          // the router has yet to answer the last that were taken
 	nextSync  chan struct{} // what Sync returns, until the router is asked
 	syncs     []question
 	questions uint64
@@ -68,7 +70,8 @@ func (h *Hub) Late() {
 	h.late = h.questions
 }
 
-// Asking is signalled when there are Requests.
+// Asking is signalled when there are Requests that somebody waits for, and the router has answered the last.
+// So a busy router gets larger batches, not a longer queue.
 func (h *Hub) Asking() <-chan struct{} { return h.asking }
 
 // Requests takes the batches that are waiting to go to the router.
@@ -83,6 +86,7 @@ func (h *Hub) takeRequests() (batches [][]byte) {
 		h.syncs, h.nextSync = append(h.syncs, question{h.questions, h.nextSync}), nil
 	}
 	batches, h.requests = h.requests, nil
+	h.pressing, h.asked = false, h.asked || len(batches) > 0
 	return batches
 }
 
@@ -92,9 +96,16 @@ func (h *Hub) request(kind byte, m Message) {
 		h.requests, last = append(h.requests, nil), last+1
 	}
 	h.requests[last] = appendEntry(h.requests[last], kind, m)
-	select {
-	case h.asking <- struct{}{}:
-	default:
+	h.pressing = h.pressing || kind != kindDrop // a drop goes with the next request, or once it would save something
+	h.ask()
+}
+
+func (h *Hub) ask() {
+	if h.pressing && !h.asked {
+		select {
+		case h.asking <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -103,6 +114,7 @@ func (h *Hub) request(kind byte, m Message) {
 func (h *Hub) Receive(batch []byte) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	defer h.ask()
 	return eachEntry(batch, h.handle)
 }
 
@@ -112,6 +124,8 @@ func (h *Hub) handle(e entry) {
 		h.head, h.latest = e.seq, max(h.latest, e.seq)
 	}
 	switch {
+	case e.kind == kindThrough:
+		h.asked = false
 	case e.kind == kindSynced:
 		if h.late <= e.seq {
 			h.late = 0
@@ -126,6 +140,7 @@ func (h *Hub) handle(e entry) {
 			h.mark = m
 		}
 	case t == nil: // it was dropped, and the router had not heard
+		h.pressing = len(h.requests) > 0
 	case e.kind == kindMessage:
 		t.deliver(h.newMessage(Message{Seq: e.seq, Topic: t.name, Payload: e.payload}), h.late > 0)
 	case e.kind == kindOlder:
@@ -143,7 +158,7 @@ func (h *Hub) Reset() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.takeRequests()
-	h.older = nil
+	h.older, h.asked = nil, false
 	for _, t := range h.topics {
 		t.forget()
 		if len(t.subs) == 0 {

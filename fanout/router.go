@@ -32,6 +32,7 @@ type Router struct {
 
 // A route is a topic that has recent messages, or that a hub wants.
 type route struct {
+	topic    string
 	from     uint64 // recent has every message after this one
 	recent   []Message
 	sessions []*Session
@@ -85,7 +86,10 @@ func (r *Router) Add(m Message) {
 	if m.Seq != r.head+1 {
 		r.skipTo(m.Seq - 1)
 	}
-	route := r.route(m.Topic)
+	route := r.routes[m.Topic]
+	if route == nil {
+		route = r.newRoute(m.Topic)
+	}
 	r.stamp = m.Stamp
 	r.head, r.history, route.recent = m.Seq, append(r.history, m), append(route.recent, m)
 	for _, s := range route.sessions {
@@ -122,28 +126,24 @@ func (r *Router) forgetOldest() {
 	r.history, route.recent = r.history[1:], route.recent[1:]
 	r.floor, route.from = m.Seq, m.Seq
 	r.bytes -= len(m.Payload) + messageOverhead
-	r.tidy(m.Topic, route)
+	r.tidy(route)
 }
 
-func (r *Router) route(topic string) *route {
-	found := r.routes[topic]
-	if found == nil {
-		found = &route{from: r.floor}
-		r.routes[topic] = found
-	}
-	return found
+func (r *Router) newRoute(topic string) *route {
+	added := &route{topic: topic, from: r.floor}
+	r.routes[topic] = added
+	return added
 }
 
-func (r *Router) tidy(topic string, route *route) {
+func (r *Router) tidy(route *route) {
 	if len(route.recent) == 0 && len(route.sessions) == 0 {
-		delete(r.routes, topic)
+		delete(r.routes, route.topic)
 	}
 }
 
-func (r *Router) unroute(topic string, s *Session) {
-	route := r.routes[topic]
+func (r *Router) unroute(route *route, s *Session) {
 	route.sessions = slices.DeleteFunc(route.sessions, func(other *Session) bool { return other == s })
-	r.tidy(topic, route)
+	r.tidy(route)
 }
 
 // since returns as many of the messages after seq as fit an answer, and the message that they follow.

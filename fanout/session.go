@@ -6,7 +6,7 @@ type Session struct {
 	send   func(batch []byte)
 
 	// Guarded by router.mu.
-	topics map[string]struct{} // nil once the session has ended
+	routes map[*route]struct{} // nil once the session has ended
 	batch  []byte
 }
 
@@ -15,7 +15,7 @@ type Session struct {
 func (r *Router) Open(send func(batch []byte)) *Session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &Session{router: r, send: send, topics: map[string]struct{}{}}
+	s := &Session{router: r, send: send, routes: map[*route]struct{}{}}
 	r.sessions[s] = struct{}{}
 	return s
 }
@@ -25,7 +25,7 @@ func (s *Session) Receive(batch []byte) {
 	r := s.router
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s.topics == nil {
+	if s.routes == nil {
 		return
 	}
 	s.add(kindThrough, Message{Seq: r.head})
@@ -36,22 +36,24 @@ func (s *Session) Receive(batch []byte) {
 }
 
 func (s *Session) handle(e entry) {
-	topic := string(e.topic)
-	_, wanted := s.topics[topic]
+	route := s.router.routes[string(e.topic)]
+	_, wanted := s.routes[route]
 	switch {
 	case e.kind == kindWant:
-		route := s.router.route(topic)
+		if route == nil {
+			route = s.router.newRoute(string(e.topic))
+		}
 		if !wanted {
-			s.topics[topic], route.sessions = struct{}{}, append(route.sessions, s)
+			s.routes[route], route.sessions = struct{}{}, append(route.sessions, s)
 		}
 		older, from := route.since(e.seq)
 		for _, m := range older {
 			s.add(kindOlder, m)
 		}
-		s.add(kindAnswer, Message{Seq: from, Topic: topic})
+		s.add(kindAnswer, Message{Seq: from, Topic: route.topic})
 	case e.kind == kindDrop && wanted:
-		delete(s.topics, topic)
-		s.router.unroute(topic, s)
+		delete(s.routes, route)
+		s.router.unroute(route, s)
 	case e.kind == kindSync:
 		go s.answerSync(e.seq)
 	}
@@ -62,7 +64,7 @@ func (s *Session) answerSync(question uint64) {
 	<-r.sync()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s.topics != nil {
+	if s.routes != nil {
 		s.add(kindThrough, Message{Seq: r.head})
 		s.add(kindSynced, Message{Seq: question})
 		s.flush()
@@ -77,14 +79,14 @@ func (s *Session) Close() {
 }
 
 func (s *Session) end() {
-	if s.topics == nil {
+	if s.routes == nil {
 		return
 	}
-	for topic := range s.topics {
-		s.router.unroute(topic, s)
+	for route := range s.routes {
+		s.router.unroute(route, s)
 	}
 	delete(s.router.sessions, s)
-	s.topics, s.batch = nil, nil
+	s.routes, s.batch = nil, nil
 	s.send(nil)
 }
 

@@ -16,7 +16,7 @@ const (
 	kindMessage // the next message of any wanted topic
 	kindOlder   // a message of the answer that follows
 	kindAnswer  // to a want: the older messages just sent are all of the topic's after seq
-	kindThrough // every wanted message up to seq has been sent
+	kindThrough // every wanted message up to seq has been sent. It begins the answer to any batch
 	kindSynced  // the answer to a sync
 	kindMark    // ends each batch: the payload is the router's mark, and messages up to seq are expiring
 )

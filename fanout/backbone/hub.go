@@ -68,6 +68,12 @@ func (c *Client) feed(l *link, hub *fanout.Hub) error {
 	defer silence.end()
 	hub.Reset()
 	var count numbering
+	ask := func() (err error) {
+		for _, batch := range hub.Requests() {
+			err = errors.Join(err, l.nc.PublishRequest(router, own, count.wrap(batch)))
+		}
+		return err
+	}
 	heard := time.Now()
 	for poll := time.Tick(pollInterval); err == nil; {
 		select {
@@ -82,11 +88,10 @@ func (c *Client) feed(l *link, hub *fanout.Hub) error {
 			}
 			err = hub.Receive(batch)
 		case <-hub.Asking():
-			for _, batch := range hub.Requests() {
-				err = errors.Join(err, l.nc.PublishRequest(router, own, count.wrap(batch)))
-			}
+			err = ask()
 		case <-poll:
 			hub.Sync()
+			err = ask() // even if the last request is unanswered, so that its loss shows
 		case <-l.ctx.Done():
 			err = l.ctx.Err()
 		}
