@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -29,14 +28,16 @@ import (
 func newInitCommand() *cobra.Command {
 	var flags fleetFlags
 	var layout steering.Layout
-	var size uint32
+	var size, connections uint32
 	var gateways map[string]netip.Addr
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Create a fleet in the store, and deal out its buckets",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if cmd.Flags().Changed("fleet-size") {
+			if cmd.Flags().Changed("connections") {
+				layout.Buckets = bucketsForConnections(connections, max(int(size), len(gateways)))
+			} else if cmd.Flags().Changed("fleet-size") {
 				layout.Buckets = bucketsFor(max(int(size), len(gateways)))
 			} else if !cmd.Flags().Changed("buckets") {
 				layout.Buckets = layout.FittingBuckets()
@@ -67,7 +68,9 @@ func newInitCommand() *cobra.Command {
 	flags.register(cmd)
 	cmd.Flags().Uint32Var(&layout.Buckets, "buckets", 1<<16, "how many buckets, for good; aim for about 30 connections in each. By default fewer, if --egress cannot fill so many")
 	cmd.Flags().Uint32Var(&size, "fleet-size", 0, "the most `gateways` that the fleet will ever have, from which the buckets are chosen")
+	registerConnections(cmd, &connections)
 	cmd.MarkFlagsMutuallyExclusive("buckets", "fleet-size")
+	cmd.MarkFlagsMutuallyExclusive("buckets", "connections")
 	addrsFlag(cmd, &layout.VIPs, "vip", "a service `address`; repeat it for each")
 	registerEgress(cmd, &layout.Egress)
 	gateways = namedAddrs(cmd, "gateway", "a gateway that starts out with buckets")
@@ -86,13 +89,6 @@ func checkAddresses(layout steering.Layout, hosts []netip.Addr) error {
 		}
 	}
 	return layout.CheckEgress(hosts)
-}
-
-const maxBuckets = 1 << 20
-
-// bucketsFor puts about 30 connections in a bucket, at 60,000 on each gateway.
-func bucketsFor(gateways int) uint32 {
-	return 1 << bits.Len(uint(min(2048*max(gateways, 2), maxBuckets)-1))
 }
 
 // refuseLiveFleet guards a fleet whose store has been wiped. An agent answers

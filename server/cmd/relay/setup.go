@@ -26,6 +26,7 @@ default if a storm of logins would hurt more than a wait; otherwise choose as li
 func newSetupCommand() *cobra.Command {
 	var f setup.Fleet
 	var dir string
+	var connections uint32
 	cmd := &cobra.Command{
 		Use:   "setup --vip ADDRESS --host NAME=ADDRESS...",
 		Short: "Begin a small fleet on this host, and write what the others need to join",
@@ -55,13 +56,14 @@ It makes the fleet's certificates, and a file for each host, in a new directory.
 			if err := join(setup.TicketFile(dir, f.Names()[self])); err != nil {
 				return err
 			}
-			printNextSteps(f, dir, f.Names()[self])
+			printNextSteps(f, dir, f.Names()[self], connections)
 			return nil
 		},
 	}
 	f.Hosts = namedAddrs(cmd, "host", "a host of the fleet")
 	addrsFlag(cmd, &f.VIPs, "vip", "a service `address`; repeat it for each")
 	registerEgress(cmd, &f.Egress)
+	registerConnections(cmd, &connections)
 	addrsFlag(cmd, &f.Routers, "router", "the `address` of a BGP router; repeat it for each")
 	flags := cmd.Flags()
 	flags.Uint32Var(&f.AS, "as", 65001, "the hosts' autonomous system, with --router")
@@ -89,7 +91,7 @@ func addrsFlag(cmd *cobra.Command, addrs *[]netip.Addr, name, usage string) {
 	})
 }
 
-func printNextSteps(f setup.Fleet, dir, self string) {
+func printNextSteps(f setup.Fleet, dir, self string, connections uint32) {
 	fmt.Printf("\nThe grace period is %v: after a crash, clients wait that long. 'relay setup --help' explains the choice.\n", cmp.Or(f.Grace, failover.DefaultGrace))
 	fmt.Print("\nNext, from here:\n\n")
 	var gateways []string
@@ -104,6 +106,9 @@ func printNextSteps(f setup.Fleet, dir, self string) {
 	}
 	for _, prefix := range f.Egress {
 		fmt.Print(" --egress ", prefix)
+	}
+	if connections > 0 {
+		fmt.Print(" --connections ", connections)
 	}
 	fmt.Printf(" --gateway %s\n\nThen move %s off this host, and keep it: it holds the keys, and renews the certificates.\n", strings.Join(gateways, ","), dir)
 }

@@ -116,6 +116,7 @@ var checks = []check{
 	{"vips", gateways, []string{"fleet"}, (*exam).checkVIPs},
 	{"replies", gateways, []string{"vips", "link"}, (*exam).checkReplies},
 	{"peers", all, []string{"fleet"}, (*exam).checkPeers},
+	{"buckets", []Role{Gateway, Operator}, []string{"fleet"}, (*exam).checkBuckets},
 	{"pings", datapaths, []string{"fleet", "address", "privileges"}, (*exam).checkPings},
 	{"mtu", datapaths, []string{"pings", "link"}, (*exam).checkMTU},
 	{"lease", gateways, []string{"fleet"}, (*exam).checkLease},
