@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ const (
 	source = "gw1"
 
 	connsPerWorker = 7500 // few enough to leave each worker descriptors to spare
+	mostWorkers    = 63
+	crowded        = 1 << 18 // connections, for the lab's usual buckets
+	connsPerBucket = 32
 	slowDrain      = 4000 // connections a second; the windows have room for that
 	warmUp         = 3 * time.Second
 	powerOff       = 3 * time.Second // about what "lab fault kill" takes
@@ -116,7 +120,7 @@ func (o Options) Validate() error {
 	case !o.echo() && (o.Workload.Size < 100 || o.Workload.Size > 8000):
 		return errors.New("the mean size must be from 100 to 8000 bytes")
 	case min(o.Window, o.Within, o.Notice, o.Workload.RequestEvery, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
-		min(o.Busy, o.Bystanders, o.Fleet.Stores, o.Fleet.Workers, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
+		min(o.Busy, o.Bystanders, o.Fleet.Stores, o.Fleet.Workers, o.Fleet.Buckets, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
 		return errors.New("no time, count or rate may be negative")
 	case 2*o.resolved().Window > client.MaxRun-10*time.Minute:
 		return fmt.Errorf("two such windows do not fit in a run of %v", client.MaxRun)
@@ -137,7 +141,10 @@ func (o Options) resolved() Options {
 		o.Bystanders = cmp.Or(o.Bystanders, max(o.Connections/10, 10*(o.Fleet.Gateways-1)))
 		o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max(o.Connections/60, 8), 1000))
 	}
-	o.Fleet.Workers = cmp.Or(o.Fleet.Workers, max(divideUp(o.Connections, connsPerWorker), 2))
+	o.Fleet.Workers = cmp.Or(o.Fleet.Workers, min(max(divideUp(o.Connections, connsPerWorker), 2), mostWorkers))
+	if o.Connections > crowded {
+		o.Fleet.Buckets = cmp.Or(o.Fleet.Buckets, 1<<bits.Len(uint(divideUp(o.Connections, connsPerBucket)-1)))
+	}
 	if o.Fleet.Interface != "" {
 		o.Protocols, o.Fleet.EchoOnly = []string{o.Fleet.Interface}, true
 	}
