@@ -91,8 +91,7 @@ func missingCapability(f fleet) {
 }
 
 func malformedFromPeer(f fleet) {
-	_, certs := f.Access()
-	id, err := pki.Load(certs)
+	id, err := pki.Load(filepath.Join(f.Dir(), "nodes", "gw1", "certs"))
 	check(f.t, err)
 	pool := wire.NewPool(id, f.Dial)
 	defer pool.Close()
@@ -111,7 +110,26 @@ func malformedFromPeer(f fleet) {
 			f.t.Errorf("got %v, want an error with %q", err, want)
 		}
 	}
+	outcomes := make(streamOutcomes, 1)
+	streams := wire.NewStreams(id, f.Dial, outcomes)
+	defer streams.Close()
+	for want, body := range map[string]handoff.Body{
+		"no body":                    nil,
+		"bucket 99999 in a fleet of": handoff.Offer{Claims: []steering.Claim{{Bucket: 99999, Epoch: 2}}},
+		"certificate is not for":     handoff.Decision{Commit: true},
+	} {
+		streams.Send(handoff.Message{From: gw2, To: gw1, ID: 1, Body: body})
+		if err := <-outcomes; err == nil || !strings.Contains(err.Error(), want) {
+			f.t.Errorf("on a stream, got %v, want an error with %q", err, want)
+		}
+	}
 }
+
+type streamOutcomes chan error
+
+func (o streamOutcomes) Finished(_ handoff.Message, err error) { o <- err }
+func (streamOutcomes) WatchLink(netip.Addr) func() bool        { return func() bool { return false } }
+func (streamOutcomes) Sending(handoff.ID)                      {}
 
 func malformedFromWorker(f fleet) {
 	path, err := f.AgentSocket("gw1")

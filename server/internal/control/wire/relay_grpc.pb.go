@@ -38,7 +38,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type AgentClient interface {
-	// Deliver carries messages of the handoff protocol, one way. Its answer says that all of them have arrived.
+	// Deliver carries messages of the handoff protocol, one way, in a fleet below wire version 4. Its answer says that all of them have arrived.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayStatus, error)
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
@@ -203,7 +203,7 @@ func (c *agentClient) Find(ctx context.Context, in *WhereRequest, opts ...grpc.C
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
 type AgentServer interface {
-	// Deliver carries messages of the handoff protocol, one way. Its answer says that all of them have arrived.
+	// Deliver carries messages of the handoff protocol, one way, in a fleet below wire version 4. Its answer says that all of them have arrived.
 	Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error
 	Status(context.Context, *Empty) (*GatewayStatus, error)
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/x509"
 	"net"
 	"net/netip"
 
@@ -14,21 +15,25 @@ import (
 // A Server keeps its callers in a lobby until they have shown a certificate.
 type Server struct {
 	*grpc.Server
-	lobby *lobby.Lobby
+	id         *pki.Identity
+	lobby      *lobby.Lobby
+	takeStream func(conn net.Conn, hangUp func(), caller *x509.Certificate)
 }
 
 // NewServer returns a server for the daemon at self.
 func NewServer(id *pki.Identity, self netip.Addr) *Server {
-	callers, guard := lobby.New(lobby.Seats), guard{id, self}
-	return &Server{lobby: callers, Server: grpc.NewServer(
-		grpc.Creds(lobbyCredentials{credentials.NewTLS(id.Server()), callers}),
+	s, guard := &Server{id: id, lobby: lobby.New(lobby.Seats)}, guard{id, self}
+	s.takeStream = func(_ net.Conn, hangUp func(), _ *x509.Certificate) { hangUp() }
+	s.Server = grpc.NewServer(
+		grpc.Creds(lobbyCredentials{credentials.NewTLS(id.Server(StreamProtocol)), s}),
 		grpc.ChainUnaryInterceptor(guard.call),
 		grpc.ChainStreamInterceptor(guard.stream),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.NumStreamWorkers(8), // whose stacks have grown already
 		grpc.StaticStreamWindowSize(window),
 		grpc.StaticConnWindowSize(window),
-	)}
+	)
+	return s
 }
 
 // Serve returns when the server is stopped.
@@ -36,14 +41,18 @@ func (s *Server) Serve(ln net.Listener) error { return s.Server.Serve(s.lobby.Li
 
 type lobbyCredentials struct {
 	credentials.TransportCredentials
-	lobby *lobby.Lobby
+	server *Server
 }
 
 func (c lobbyCredentials) ServerHandshake(raw net.Conn) (conn net.Conn, info credentials.AuthInfo, err error) {
-	err = c.lobby.Handshake(raw, func(metered net.Conn) error {
+	err = c.server.lobby.Handshake(raw, func(metered net.Conn) error {
 		conn, info, err = c.TransportCredentials.ServerHandshake(metered)
 		return err
 	})
+	if shown, _ := info.(credentials.TLSInfo); err == nil && shown.State.NegotiatedProtocol == StreamProtocol {
+		go c.server.takeStream(conn, func() { raw.Close() }, shown.State.PeerCertificates[0])
+		return nil, nil, credentials.ErrConnDispatched
+	}
 	return conn, info, err
 }
 

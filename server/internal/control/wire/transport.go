@@ -2,9 +2,6 @@ package wire
 
 import (
 	"context"
-	"errors"
-	"io"
-	"iter"
 	"net"
 	"net/netip"
 	"sync"
@@ -81,25 +78,6 @@ func (p *Pool) Call(addr netip.Addr, call func(grpc.ClientConnInterface) error) 
 		p.retire(addr, conn)
 	}
 	return err
-}
-
-// Deliver sends messages to the agent at addr, each as soon as it comes. It returns nil if all have arrived.
-func (p *Pool) Deliver(ctx context.Context, addr netip.Addr, messages iter.Seq[*Envelope]) error {
-	return p.Call(addr, func(c grpc.ClientConnInterface) error {
-		stream, err := NewAgentClient(c).Deliver(ctx)
-		if err != nil {
-			return err
-		}
-		for env := range messages {
-			if err := stream.Send(env); errors.Is(err, io.EOF) {
-				break // the answer says why
-			} else if err != nil {
-				return err
-			}
-		}
-		_, err = stream.CloseAndRecv()
-		return err
-	})
 }
 
 // Status asks the agent at addr for its status.

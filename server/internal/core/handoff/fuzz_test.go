@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 )
@@ -44,11 +42,7 @@ func FuzzMessages(f *testing.F) {
 	const steps = 24
 	var genuine [][]byte
 	for _, m := range rehearse(steps).sent {
-		encoded, err := proto.Marshal(wire.EncodeMessage(m))
-		if err != nil {
-			f.Fatal(err)
-		}
-		genuine = append(genuine, encoded)
+		genuine = append(genuine, wire.AppendMessage(nil, m))
 	}
 	for step := range uint8(steps) {
 		for i := range genuine[1:] {
@@ -59,11 +53,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, step uint8, restart bool, first, second []byte) {
 		s := rehearse(int(step % steps))
 		for _, encoded := range [][]byte{first, second} {
-			var envelope wire.Envelope
-			if proto.Unmarshal(encoded, &envelope) != nil {
-				continue
-			}
-			if m, err := wire.DecodeMessage(&envelope, layout.Buckets); err == nil {
+			if m, err := wire.ParseMessage(encoded, layout.Buckets); err == nil {
 				s.deliver(m)
 			}
 		}

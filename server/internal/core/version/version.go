@@ -21,6 +21,9 @@ var (
 // WireWithEgress is the first version with egress addresses, and with groups of sockets.
 const WireWithEgress = 3
 
+// WireWithStreams is the first in which a handoff's messages go on streams of their own.
+const WireWithStreams = 4
+
 // Maps is the shape and meaning of all that a daemon pins, its memo included.
 const Maps = 2
 

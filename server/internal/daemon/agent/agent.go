@@ -43,6 +43,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/core/version"
 	"github.com/tidewater/relay/server/internal/daemon/agent/egress"
 	"github.com/tidewater/relay/server/internal/daemon/agent/host"
 	"github.com/tidewater/relay/server/internal/daemon/agent/linux"
@@ -136,8 +137,8 @@ func live(ctx context.Context, c Config, m host.Machine, metrics *metrics) error
 func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metrics *metrics) error {
 	group, ctx := errgroup.WithContext(ctx)
 	self, layout := steering.Peer{Addr: c.Addr, Incarnation: h.Gate.Incarnation()}, memo.Layout
-	outgoing := &outgoing{dialer: h.Dial}
-	peers := wire.NewPool(c.Identity, outgoing.dial)
+	calls := &outgoing{dialer: h.Dial}
+	peers := wire.NewPool(c.Identity, calls.dial)
 	defer peers.Close()
 
 	mail, counters := newMailbox(ctx), &counters{}
@@ -147,6 +148,9 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	memory := member.OpenMemory(c.asMember(), h, memo)
 	defer memory.Close()
 	members := member.NewMembership()
+	older := &caller{peers: peers, outgoing: calls, needed: func() bool { return members.All().Versions.Wire < version.WireWithStreams }}
+	sender := newSender(c.Identity, h.Dial, older, mail, counters)
+	defer sender.streams.Close()
 	var drainer *drain.Drainer
 	admission := admission{members, h.Gate, c.Store, func() handoff.Admission { return drainer.Terms() }}
 	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands, &users{}}
@@ -165,7 +169,7 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 		member:    failover.NewMember(failover.Config{Name: c.Name, Self: self, Buckets: layout.Buckets}),
 		destroyer: destroyer, searcher: egress.NewSearcher(layout, h.Egress, legs.Fleet),
 		dialer:    dialer{Dialer: legs, made: map[handoff.ID]*socket{}},
-		sender:    newSender(peers, outgoing, mail, counters),
+		sender:    sender,
 		admission: admission.current, publish: members.Wake, rerouted: load.NoteReroute,
 		mail: mail, memory: memory, counters: counters, metrics: metrics, own: own, kept: kept, log: c.Log, loss: memo.Loss,
 	}
@@ -174,7 +178,7 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 		self: self, gate: h.Gate,
 		repair: h.Repair, memory: memory,
 		fronts: frontBarrier{store: c.Store, ping: h.Ping, counters: h.Gate.Counters},
-		name:   c.Name, store: c.Store, peers: peers, mail: mail, members: members, counters: counters,
+		name:   c.Name, store: c.Store, peers: peers, sender: sender, mail: mail, members: members, counters: counters,
 	}, c.Log)
 	balancing := balancer.New(load, layout.Buckets, peers, drainer, members)
 	neighbour := balancer.NewNeighbourCheck(c.Name, peers, members)

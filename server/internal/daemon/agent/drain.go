@@ -31,6 +31,7 @@ type drainGateway struct {
 	self     steering.Peer
 	store    *store.Store
 	peers    *wire.Pool
+	sender   *sender
 	mail     mailbox
 	members  *member.Membership
 	memory   *member.Memory
@@ -209,6 +210,7 @@ func (g drainGateway) Probe(ctx context.Context, other fleet.Gateway) (placement
 func (g drainGateway) ProbeFor(ctx context.Context, other fleet.Gateway, services []handoff.Demand) (placement.Target, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	g.sender.open(other.Addr)
 	var s *wire.GatewayStatus
 	err := g.peers.Call(other.Addr, func(conn grpc.ClientConnInterface) (err error) {
 		s, err = wire.NewAgentClient(conn).Probe(ctx, wire.EncodeProbe(services))

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,12 +13,8 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
-const (
-	// watchInterval fits several times in the wait for a vote. On a link with room, a Prepare is over sooner.
-	watchInterval = 20 * time.Millisecond
-	// maxUnsent keeps snapshots out of the kernel's buffer, where no other message could pass them.
-	maxUnsent = 64 << 10
-)
+// maxUnsent keeps snapshots out of the kernel's buffer, where no other message could pass them.
+const maxUnsent = 64 << 10
 
 // outgoing is the agent's connections to its peers. Only their sockets can tell
 // a slow link, which is worth waiting for, from a target that has stopped.
@@ -58,21 +53,13 @@ func backlogOf(socket syscall.RawConn) (b repair.Backlog) {
 	return b
 }
 
-// watch calls slow each time that it finds the link to be what a peer is waiting for, until ctx ends.
-func (o *outgoing) watch(ctx context.Context, to netip.Addr, slow func()) {
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	for last := (repair.Backlog{}); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		now := o.backlog(to)
-		if linkIsSlow(last, now) {
-			slow()
-		}
-		last = now
+// watchLink returns a function that says whether, since its last call, the link has been what a peer is waiting for.
+func (o *outgoing) watchLink(to netip.Addr) func() bool {
+	var last repair.Backlog
+	return func() bool {
+		before := last
+		last = o.backlog(to)
+		return linkIsSlow(before, last)
 	}
 }
 

@@ -42,6 +42,7 @@ type server struct {
 
 func serveFleet(ctx context.Context, ln net.Listener, id *pki.Identity, agent *server, b wire.BalancerServer, orders wire.HostServer) error {
 	s := wire.NewServer(id, agent.self.Addr)
+	s.TakeStreams(ctx, agent.inbox())
 	wire.RegisterAgentServer(s, agent)
 	wire.RegisterBalancerServer(s, b)
 	wire.RegisterHostServer(s, orders)
