@@ -25,10 +25,6 @@ const (
 	maxStayingWait = 250 * time.Millisecond
 )
 
-// HostLimit is the key, in a Dial's context, of a function like [context.WithCancel] for a dial from the host.
-// It lets relay-edge limit a backend's time, and not count the wait for a move. The agent limits its own dials.
-type HostLimit struct{}
-
 // A dial is one attempt to give a client a leg. The client's lock guards it.
 type dial struct {
 	client   *Conn
@@ -58,6 +54,9 @@ func (c *Conn) Dial(ctx context.Context, backends []netip.AddrPort) (_ *Conn, fi
 		default:
 			return nil, err
 		}
+	}
+	if len(fromHost) > 0 && ctx.Value(NotFromHost{}) != nil {
+		return nil, ErrOnlyFromHost
 	}
 	for _, d := range fromHost {
 		leg, err := d.throughHost(ctx)

@@ -5,10 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/proxy/edge/header"
+	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/relaytls"
 )
@@ -22,8 +25,6 @@ const (
 	leastSilence = 2 * time.Second
 	// silenceTimeout is how long backends that say nothing are tried again. It may be this gateway that is cut off, so it outlasts the usual grace period.
 	silenceTimeout = 90 * time.Second
-	// maxAttempts bounds the backends that one client tries in a round.
-	maxAttempts = 8
 )
 
 var (
@@ -47,32 +48,41 @@ func (p *pair) connect() error {
 
 func (p *pair) tryBackends() error {
 	r, failure := p.listener.routeFor(p.client.conn), errNoBackend
-	for tried := make([]*candidate, 0, maxAttempts); len(tried) < maxAttempts; {
-		c, worthwhile := r.choose(tried)
-		if c == nil {
-			break
-		}
+	search := r.pool.Search(addrOf(p.client.conn).Addr())
+	for attempt, ok := search.Next(); ok; attempt, ok = search.Next() {
 		began := time.Now()
-		leg, err := r.dial(worthwhile, p.client.conn, c)
-		if err == nil {
-			p.attach(leg, c.backend)
+		switch leg, err := r.dial(p.client.conn, attempt); {
+		case err == nil:
+			p.attach(leg, attempt.Member)
 			return nil
-		}
-		if c.count(-1); errors.Is(err, relay.ErrMoving) || errors.Is(err, net.ErrClosed) {
+		case errors.Is(err, relay.ErrMoving) || errors.Is(err, net.ErrClosed):
+			attempt.Release()
 			return err
+		case errors.Is(err, worker.ErrOnlyFromHost):
+			search.PutOff(attempt)
+		default:
+			took := time.Since(began)
+			if search.Failed(attempt, took, err); took >= leastSilence || attempt.Worthwhile.Err() != nil { // one that was given up has not refused
+				failure = errSilence
+			}
 		}
-		took := time.Since(began)
-		if r.noteFailedDial(c, took, err); took >= leastSilence || worthwhile.Err() != nil { // one that was given up has not refused
-			failure = errSilence
-		}
-		tried = append(tried, c)
 	}
 	return failure
 }
 
+// addrOf returns the address of a connection's peer.
+func addrOf(conn net.Conn) netip.AddrPort {
+	addr := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
+
 // dial returns a leg that is ready for the client's bytes. No move comes between its steps.
-func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (relay.Conn, error) {
-	plain, err := relay.Dial(context.WithValue(ctx, worker.HostLimit{}, limitDial), client, c.address)
+func (r *route) dial(client relay.Conn, attempt pool.Attempt) (relay.Conn, error) {
+	ctx := context.WithValue(attempt.Worthwhile, worker.HostLimit{}, limitDial)
+	if attempt.MustMove {
+		ctx = context.WithValue(ctx, worker.NotFromHost{}, true)
+	}
+	plain, err := relay.Dial(ctx, client, attempt.Address())
 	if err != nil {
 		return nil, err
 	}
@@ -81,14 +91,14 @@ func (r *route) dial(ctx context.Context, client relay.Conn, c *candidate) (rela
 	socketOf(plain).ResetOnClose(true) // so one that fails here also leaves its room to the next at once
 	if r.ProxyProtocol {
 		// A backend that has spoken and then reset has answered this client, who must hear it.
-		if _, err = plain.Write(proxyHeader(client)); err != nil && r.BackendTLS == nil && socketOf(plain).HasInput() {
+		if _, err = plain.Write(header.For(client)); err != nil && r.BackendTLS == nil && socketOf(plain).HasInput() {
 			return plain, nil
 		}
 	}
 	if err == nil && r.BackendTLS != nil {
 		greeting, cancel := awake.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, r.tlsTo(c.address)))
+		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, attempt.TLS()))
 	}
 	if err != nil {
 		_ = plain.Close()

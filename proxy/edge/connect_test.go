@@ -8,9 +8,10 @@ import (
 	"net/netip"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/edge/header"
+	"github.com/tidewater/relay/proxy/edge/pool"
 )
 
 type addressed struct {
@@ -26,7 +27,7 @@ func (a addressed) LocalAddr() net.Addr {
 }
 
 func headerFor(client peer) []byte {
-	return proxyHeader(addressed{from: client.LocalAddr().String(), to: client.RemoteAddr().String()})
+	return header.For(addressed{from: client.LocalAddr().String(), to: client.RemoteAddr().String()})
 }
 
 func TestTheHeaderIsThatOfVersion2(t *testing.T) {
@@ -35,7 +36,7 @@ func TestTheHeaderIsThatOfVersion2(t *testing.T) {
 		{from: "1.2.3.4:258", to: "5.6.7.8:443"}:     start + "\x11\x00\x0c\x01\x02\x03\x04\x05\x06\x07\x08\x01\x02\x01\xbb",
 		{from: "[fd00::1]:258", to: "[fc00::2]:443"}: start + "\x21\x00\x24\xfd" + zeros + "\x01\xfc" + zeros + "\x02\x01\x02\x01\xbb",
 	} {
-		if got := string(proxyHeader(client)); got != want {
+		if got := string(header.For(client)); got != want {
 			t.Errorf("got %x, want %x", got, want)
 		}
 	}
@@ -84,7 +85,7 @@ func TestABackendWithTheWrongCertificateGetsNothing(t *testing.T) {
 func TestAFailedDialIsTriedAtTheNextBackend(t *testing.T) {
 	w := newWorld(t, kind{})
 	refusing, _ := reserve(t)
-	w.route.Backends = []string{refusing, w.route.Backends[0]}
+	w.route.Backends = poolOf(refusing, w.backend.Addr().String()).Backends
 	w.start()
 	for range 4 {
 		carries(t, w.dial(), w.accept())
@@ -99,7 +100,7 @@ func TestANewClientGoesToTheBackendWithTheFewestEvenIfTheyMovedHere(t *testing.T
 	}
 	w.move()
 	w.backend = listen(t)
-	w.route.Backends = append(w.route.Backends, w.backend.Addr().String())
+	w.route.Backends = append(w.route.Backends, pool.Entry{Address: w.backend.Addr().String()})
 	check(t, w.here.edge.Apply([]Route{w.route}))
 	for _, p := range pairs {
 		carries(t, p[0], p[1])
@@ -109,28 +110,10 @@ func TestANewClientGoesToTheBackendWithTheFewestEvenIfTheyMovedHere(t *testing.T
 	}
 }
 
-func TestHealthChecksTakeABackendOutAndPutItBack(t *testing.T) {
-	flaky, open := reserve(t)
-	r := new(Edge).start(Route{Backends: []string{flaky, listen(t).Addr().String()}, CheckInterval: 20 * time.Millisecond}, nil)
-	defer r.stopChecks()
-	r.candidates[1].count(1000)
-	chosen := func() string {
-		c, _ := r.choose(nil)
-		c.count(-1)
-		return c.address
-	}
-	await(t, "it to be passed over", func() bool { return chosen() != flaky })
-	if c, worthwhile := r.choose(r.candidates[1:]); c.address != flaky || worthwhile.Err() != nil {
-		t.Fatal("it is not even the last resort")
-	}
-	open()
-	await(t, "it to be chosen", func() bool { return chosen() == flaky })
-}
-
 func TestAReloadThatFailsChangesNothing(t *testing.T) {
 	w := newWorld(t, kind{}).start()
 	w.here.edge.listen = func(string, string) (relay.Listener, error) { return nil, errors.New("in use") }
-	elsewhere := Route{Listen: w.route.Listen, Backends: []string{listen(t).Addr().String()}}
+	elsewhere := Route{Listen: w.route.Listen, Settings: poolOf(listen(t).Addr().String())}
 	secure := elsewhere
 	secure.TLS = w.cert.Server
 	for _, routes := range [][]Route{{elsewhere, {Listen: "another"}}, {secure}} {

@@ -2,12 +2,14 @@
 // their connections to backends. Each such pair is parked, so an idle one has no goroutine and no buffer.
 //
 //	edge.go      listeners, reloads and the stop
-//	route.go     one listener's settings
-//	backends.go  the choice of a backend; check.go has the health checks
-//	reach.go     tells the agent whether any backend is reached
+//	route.go     one listener's settings, and its pool
 //	connect.go   a pair's dial, PROXY header and TLS to the backend
 //	pair.go      its bytes and half-closes; failure.go has its resets
 //	state.go     what travels with it
+//	patrol.go    finds peers that have vanished
+//	retire.go    sends a retired backend's clients away
+//
+// Package pool has a list of backends. It chooses among them with balance, checks them with health, and looks them up with names.
 package edge
 
 import (
@@ -26,6 +28,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/reach"
 	"github.com/tidewater/relay/relaytls"
 )
@@ -39,11 +42,11 @@ type Edge struct {
 	listen    func(network, address string) (relay.Listener, error)
 	listeners map[string]*listener        // by Route.Listen
 	serving   atomic.Pointer[[]*listener] // those of them that have a route
-	backends  backends
+	backends  pool.Registry
 	pairs     pairs
 
 	retiring errgroup.Group
-	patience context.Context // of the listeners that are retiring
+	patience context.Context // of the listeners that are retiring, and of the patrol
 	giveUp   context.CancelFunc
 }
 
@@ -60,33 +63,39 @@ func New(listen func(network, address string) (relay.Listener, error)) *Edge {
 	e := &Edge{listen: listen}
 	e.serving.Store(new([]*listener))
 	e.patience, e.giveUp = context.WithCancel(context.Background())
+	go e.pairs.patrol(e.patience)
 	return e
 }
 
 // Apply serves new clients by these routes, or returns an error and changes nothing. Pairs keep their backends.
 func (e *Edge) Apply(routes []Route) error {
+	started := e.startAll(routes) // first, since a port that is open gets clients
 	next, err := e.open(routes)
 	if err != nil {
+		for _, r := range started {
+			r.stop()
+		}
 		return err
 	}
 	var serving []*listener
-	for _, r := range routes {
+	for _, r := range started {
 		l := next[r.Listen]
 		serving = append(serving, l)
-		if last := l.route.Swap(e.start(r, l.route.Load())); last != nil {
-			last.stopChecks()
-			l.watchBackends(l.route.Load())
+		if last := l.route.Swap(r); last != nil {
+			last.stop()
+			l.watchBackends(r)
 		} else {
-			l.watchBackends(l.route.Load())
+			l.watchBackends(r)
 			go l.serve()
 		}
 		l.setFormer(false)
 		delete(e.listeners, r.Listen)
 	}
 	e.serving.Store(&serving)
+	e.retireBackends(started)
 	for address, l := range e.listeners {
 		l.setFormer(true)
-		l.route.Swap(e.start(Route{Listen: address, TLS: l.route.Load().TLS}, nil)).stopChecks()
+		l.route.Swap(e.start(Route{Listen: address, TLS: l.route.Load().TLS})).stop()
 		if e.servingAt(l.Addr()) != nil {
 			e.retire(l)
 			continue
@@ -189,7 +198,7 @@ func (l *listener) serve() {
 // retire does not wait, since a bucket leaves only with the connections of all ports.
 func (e *Edge) retire(l *listener) {
 	e.retiring.Go(func() error {
-		defer l.route.Load().stopChecks()
+		defer l.route.Load().stop()
 		return l.Retire(e.patience)
 	})
 }
@@ -197,6 +206,7 @@ func (e *Edge) retire(l *listener) {
 // Stop hands every pair to this host's other workers, or to other gateways if it has none. It serves them meanwhile.
 // If ctx ends first it resets the rest, so that no peer takes part of a stream for the whole.
 func (e *Edge) Stop(ctx context.Context) error {
+	defer e.giveUp()
 	defer context.AfterFunc(ctx, e.giveUp)()
 	for _, l := range e.listeners {
 		e.retire(l)
@@ -233,6 +243,13 @@ func (ps *pairs) remove(p *pair) (had bool) {
 	_, had = ps.set[p]
 	delete(ps.set, p)
 	return had
+}
+
+func (ps *pairs) has(p *pair) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	_, has := ps.set[p]
+	return has
 }
 
 func (ps *pairs) all() []*pair {

@@ -24,7 +24,7 @@ func beEdge(t *testing.T) bool {
 	if backend != "" {
 		e, stops := New(Listening.Listen), make(chan os.Signal, 1)
 		signal.Notify(stops, syscall.SIGTERM)
-		check(t, e.Apply([]Route{{Listen: "127.0.0.1:0", Backends: []string{backend}}}))
+		check(t, e.Apply([]Route{{Listen: "127.0.0.1:0", Settings: poolOf(backend)}}))
 		go func() {
 			<-stops
 			_ = e.Stop(t.Context())

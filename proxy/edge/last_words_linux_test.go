@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"context"
 	"net"
 	"syscall"
 	"testing"
@@ -45,11 +44,13 @@ func TestABackendThatSpeaksAndResetsBeforeTheHeaderIsHeard(t *testing.T) {
 		w.fleet.Dial(ln)
 		client, err := ln.AcceptConn()
 		check(t, err)
-		r := new(Edge).start(w.route, nil)
-		leg, err := r.dial(context.Background(), lateClient{client, func() {
+		r := new(Edge).start(w.route)
+		search := r.pool.Search(addrOf(client).Addr())
+		attempt, _ := search.Next()
+		leg, err := r.dial(lateClient{client, func() {
 			sayAndReset(t, w.accept(), words)
 			await(t, "the reset", func() bool { return hasEnded(t, relay.Legs(client)[0]) })
-		}}, r.candidates[0])
+		}}, attempt)
 		if (err == nil) != kept {
 			t.Fatalf("after %q, the dial returns %v", words, err)
 		} else if kept {

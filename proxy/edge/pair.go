@@ -4,11 +4,14 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/relaytls"
 )
 
@@ -30,6 +33,7 @@ type socket interface {
 	Failed() bool
 	HasInput() bool
 	Undelivered() int
+	Silences() (client, backend time.Duration)
 	CloseWrite() error
 	Reset()
 	ResetOnClose(bool)
@@ -40,6 +44,8 @@ type side struct {
 	conn   relay.Conn
 	socket socket
 	progress
+	spoke  bool // it has sent something, to this process
+	silent bool // it has vanished, though TCP has yet to give up
 }
 
 // progress is how near a side is to its end.
@@ -62,10 +68,11 @@ func socketOf(conn relay.Conn) socket { return layer.Base(conn).(socket) }
 // A pair is a client and its leg. It is a relay.Handler, so one call runs at a time.
 type pair struct {
 	listener    *listener
-	backend     *backend // nil until it has a leg
+	backend     atomic.Pointer[pool.Member] // nil until it has a leg
 	client, leg side
 	failure     *failure // nil until a side has failed
 	discarded   bool     // some of the other side's input since
+	marks       atomic.Uint32
 }
 
 func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
@@ -84,19 +91,20 @@ func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
 }
 
 // attach takes a leg that has been counted for its backend.
-func (p *pair) attach(leg relay.Conn, b *backend) {
-	p.backend = b
+func (p *pair) attach(leg relay.Conn, m *pool.Member) {
+	p.backend.Store(m)
 	p.leg.take(leg)
 	p.leg.socket.ParkWithClient()
 	p.leg.socket.ResetOnClose(p.client.isCutShort())
 }
 
 func (p *pair) Ready() error {
-	if p.backend == nil {
+	if p.backend.Load() == nil {
 		if err := p.connect(); err != nil {
 			return err
 		}
 	}
+	p.heedMarks()
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
 	metrics := &p.listener.metrics
@@ -119,6 +127,7 @@ func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (m
 			return false
 		}
 		n, err := fill(buffer, from.conn)
+		from.spoke = from.spoke || n > 0
 		if p.discarded = p.discarded || n > 0 && to.failed; n > 0 && !to.failed {
 			_, failure := to.conn.Write(buffer[:n])
 			to.failed = failure != nil
@@ -127,17 +136,27 @@ func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (m
 		switch {
 		case err == nil:
 		case errors.Is(err, relay.ErrWouldBlock):
+			from.ended = from.silent
 			return false
 		case errors.Is(err, relay.ErrMoving):
 			return true
 		case errors.Is(err, io.EOF):
 			from.ended, to.failed = true, to.failed || passEnd(from, to) != nil
+			p.noteEnd(from)
 		default:
 			from.ended, from.failed = true, true
+			p.noteEnd(from)
 		}
 	}
 	p.client.conn.Wake()
 	return false
+}
+
+// noteEnd has a backend checked at once if it has turned a client away. With no pairs, it might be given all the next.
+func (p *pair) noteEnd(of *side) {
+	if of == &p.leg && !of.spoke && !p.client.ended {
+		p.backend.Load().Suspect()
+	}
 }
 
 // passEnd passes a FIN that cuts TLS short as just that, since close_notify would say that the stream is whole.
@@ -165,8 +184,9 @@ func (p *pair) Close() error {
 	if !p.listener.edge.pairs.remove(p) {
 		return nil
 	}
-	if p.listener.metrics.pairs.Dec(); p.backend != nil {
-		p.backend.count(-1)
+	p.listener.metrics.pairs.Dec()
+	if m := p.backend.Load(); m != nil {
+		m.Release()
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func TestAClientInItsHandshakeIsServedIfAReloadStillServesItsAddress(t *testing.
 			// The listener accepts in order, so it has the first client once it has served a second.
 			carries(t, w.greet(w.dialAt(waiting.RemoteAddr()).tcp, true, tls.Client, w.cert.Client), w.accept())
 			w.backend = listen(t)
-			w.route.Backends = []string{w.backend.Addr().String()}
+			w.route.Backends = poolOf(w.backend.Addr().String()).Backends
 			for _, host := range c.then {
 				apply(host)
 			}

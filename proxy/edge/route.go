@@ -3,57 +3,65 @@ package edge
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"sync"
-	"time"
+
+	"github.com/tidewater/relay/proxy/edge/pool"
 )
 
 // A Route says where one listener's clients go.
 type Route struct {
-	Listen   string
-	Backends []string // each as host:port
-
-	TLS           *tls.Config        // ends the client's; nil passes everything through
-	BackendTLS    func() *tls.Config // nil for none; it makes a config for each connection, whose ServerName defaults to the backend's host
-	ProxyProtocol bool               // send version 2's header
-	CheckInterval time.Duration      // zero for no health checks
+	Listen string
+	TLS    *tls.Config // ends the client's; nil passes everything through
+	pool.Settings
 }
 
 // A route is a Route in use.
 type route struct {
 	Route
-	checking   context.Context // ends at stopChecks
-	stopChecks func()
-
-	mu         sync.Mutex
-	candidates []*candidate
-	next       int // where the search for a backend begins, so that equals take turns
+	pool  *pool.Pool
+	inUse context.Context
+	end   context.CancelFunc
 }
 
-// start keeps what the listener's last route, if any, knew of its backends' health.
-func (e *Edge) start(settings Route, last *route) *route {
-	r := &route{Route: settings}
-	ctx, cancel := context.WithCancel(context.Background())
-	r.checking, r.stopChecks = ctx, cancel
-	for _, address := range r.Backends {
-		c := &candidate{backend: e.backends.named(address)}
-		c.up, c.markDown = context.WithCancel(context.Background())
-		r.candidates = append(r.candidates, c)
-		// A lone backend is dialled whatever a check would say.
-		if r.CheckInterval > 0 && len(r.Backends) > 1 {
-			if last != nil && last.isDown(c.backend) {
-				c.markDown()
-			}
-			go r.keepChecking(ctx, c)
-		}
+// startAll waits for all their new names together.
+func (e *Edge) startAll(routes []Route) []*route {
+	started := make([]*route, len(routes))
+	var starting sync.WaitGroup
+	for i, r := range routes {
+		starting.Go(func() { started[i] = e.start(r) })
 	}
+	starting.Wait()
+	return started
+}
+
+// start keeps what the listener's last route, if any, knew of its backends.
+func (e *Edge) start(settings Route) *route {
+	var last *pool.Pool
+	if l := e.listeners[settings.Listen]; l != nil {
+		last = l.route.Load().pool
+	}
+	r := &route{Route: settings, pool: e.backends.Start(settings.Listen, settings.Settings, last)}
+	r.inUse, r.end = context.WithCancel(context.Background())
 	return r
 }
 
-func (r *route) tlsTo(address string) *tls.Config {
-	config := r.BackendTLS()
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(address) // a bad address fails its dial
-	}
-	return config
+func (r *route) stop() {
+	r.end()
+	r.pool.Stop()
+}
+
+// watchBackends keeps the agent told whether l reaches any backend of r, until r stops.
+func (l *listener) watchBackends(r *route) {
+	checks, outdated := r.pool.Reach()
+	ctx, cancel := context.WithCancel(r.inUse)
+	l.reach.Watch(ctx, l.Listener, checks...)
+	go func() {
+		select {
+		case <-ctx.Done():
+			cancel()
+		case <-outdated:
+			cancel()
+			l.watchBackends(r)
+		}
+	}()
 }

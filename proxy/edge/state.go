@@ -23,8 +23,8 @@ type state struct {
 func (p *pair) Save() ([]byte, error) {
 	defer p.Close()
 	s := state{client: p.client.progress, leg: p.leg.progress}
-	if p.backend != nil {
-		s.backend = p.backend.address
+	if m := p.backend.Load(); m != nil {
+		s.backend = m.Address()
 	}
 	if secure, ok := p.leg.conn.(*relaytls.Conn); ok {
 		s.legTLS = relaytls.StateVersion()
@@ -54,8 +54,7 @@ func (p *pair) restore(saved []byte) error {
 		}
 	}
 	p.client.progress, p.leg.progress = s.client, s.leg
-	p.attach(leg, p.listener.edge.backends.named(s.backend))
-	p.backend.count(1)
+	p.attach(leg, p.listener.edge.backends.Arrive(addrOf(leg))) // s.backend may be a name
 	return nil
 }
 

@@ -8,12 +8,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/testcert"
 	"github.com/tidewater/relay/relaytest"
 )
@@ -73,7 +75,7 @@ func eachWay(t *testing.T, test func(t *testing.T, w *world, one, other peer)) {
 
 func newWorld(t testing.TB, k kind) *world {
 	w := &world{TB: t, fleet: relaytest.New(t), cert: testcert.New(t, "edge.test"), backend: listen(t)}
-	w.route = Route{Listen: t.Name(), Backends: []string{w.backend.Addr().String()}}
+	w.route = Route{Listen: t.Name(), Settings: poolOf(w.backend.Addr().String())}
 	if k.client != 0 {
 		w.route.TLS = w.cert.Server.Clone()
 		w.route.TLS.MaxVersion = k.client
@@ -83,6 +85,19 @@ func newWorld(t testing.TB, k kind) *world {
 		w.backendTLS.MaxVersion, w.route.BackendTLS = k.backend, w.backendTLS.Clone
 	}
 	return w
+}
+
+func poolOf(addresses ...string) (s pool.Settings) {
+	for _, address := range addresses {
+		s.Backends = append(s.Backends, pool.Entry{Address: address})
+	}
+	return s
+}
+
+func (e *Edge) pairsTo(backend net.Listener) int64 {
+	m := e.backends.Arrive(netip.MustParseAddrPort(backend.Addr().String()))
+	m.Release()
+	return m.Pairs()
 }
 
 // listen avoids 127.0.0.1, where other tests' clients go on dialling ports that their servers have given up.
@@ -98,7 +113,7 @@ func (w *world) start() *world {
 		e := New(func(string, string) (relay.Listener, error) { return w.fleet.ListenWith(Listening), nil })
 		check(w, e.Apply([]Route{w.route}))
 		*l = e.listeners[w.route.Listen]
-		w.Cleanup(func() { (*l).route.Load().stopChecks() })
+		w.Cleanup(func() { (*l).route.Load().stop(); e.giveUp() })
 	}
 	return w
 }
@@ -207,7 +222,7 @@ func (w *world) awaitEmpty() {
 	_ = w.backend.Close() // which ends the pair of any client that is not this test's
 	for _, l := range []*listener{w.here, w.there} {
 		await(w, "the pair to end", func() bool { return len(l.edge.pairs.all()) == 0 })
-		await(w, "its backend's count to fall", func() bool { return l.edge.backends.named(w.backend.Addr().String()).pairs.Load() == 0 })
+		await(w, "its backend's count to fall", func() bool { return l.edge.pairsTo(w.backend) == 0 })
 		await(w, "its sockets to be closed", func() bool { return w.fleet.Count(l) == 0 })
 	}
 }

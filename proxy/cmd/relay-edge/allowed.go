@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/proxy/edge"
 )
 
 // askTimeout is for looking the backends up, and again for the agent's answer.
@@ -26,8 +27,11 @@ const askTimeout = 2 * time.Second
 func (s *settings) checkAllowed() (leavesNone bool, _ error) {
 	addrs := s.lookUpBackends()
 	question := &workerlink.Check{AnyUser: s.onlyCheck} // whoever checks the settings may not be who will serve them
+	warnOfBackends(addrs)
 	for _, own := range addrs {
-		question.Backends = append(question.Backends, own...)
+		for _, addr := range own {
+			question.Backends = append(question.Backends, addr.String())
+		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
@@ -36,12 +40,12 @@ func (s *settings) checkAllowed() (leavesNone bool, _ error) {
 		slog.Warn("cannot check that the agent allows the backends", "error", err)
 	}
 	isAllowed := func(backend string) bool {
-		return len(addrs[backend]) == 0 || slices.ContainsFunc(addrs[backend], func(addr string) bool { return !slices.Contains(refused, addr) })
+		return len(addrs[backend]) == 0 || slices.ContainsFunc(addrs[backend], func(addr netip.AddrPort) bool { return !slices.Contains(refused, addr.String()) })
 	}
 	var forbidden []string
 	for _, r := range s.routes {
-		forbidden = append(forbidden, slices.DeleteFunc(slices.Clone(r.Backends), isAllowed)...)
-		leavesNone = leavesNone || !slices.ContainsFunc(r.Backends, isAllowed)
+		leavesNone = leavesNone || !slices.ContainsFunc(dialled(r), isAllowed)
+		forbidden = append(forbidden, slices.DeleteFunc(dialled(r), isAllowed)...)
 	}
 	if slices.Sort(forbidden); len(forbidden) == 0 {
 		return false, nil
@@ -50,23 +54,33 @@ func (s *settings) checkAllowed() (leavesNone bool, _ error) {
 		strings.Join(slices.Compact(forbidden), ", "))
 }
 
+// dialled leaves out the backends that are retired.
+func dialled(r edge.Route) (addresses []string) {
+	for _, e := range r.Backends {
+		if e.Retire == 0 {
+			addresses = append(addresses, e.Address)
+		}
+	}
+	return addresses
+}
+
 // lookUpBackends returns the addresses of each. A name that cannot be looked up just now has none.
-func (s *settings) lookUpBackends() map[string][]string {
+func (s *settings) lookUpBackends() map[string][]netip.AddrPort {
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
 	var (
 		lookups sync.WaitGroup
 		mu      sync.Mutex
-		addrs   = map[string][]string{}
+		addrs   = map[string][]netip.AddrPort{}
 	)
 	for _, r := range s.routes {
-		for _, backend := range r.Backends {
+		for _, backend := range dialled(r) {
 			lookups.Go(func() {
 				host, port, _ := splitAddress(backend) // load has checked it
 				ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-				var own []string
+				var own []netip.AddrPort
 				for _, ip := range ips {
-					own = append(own, netip.AddrPortFrom(ip.Unmap(), port).String())
+					own = append(own, netip.AddrPortFrom(ip.Unmap(), port))
 				}
 				mu.Lock()
 				defer mu.Unlock()

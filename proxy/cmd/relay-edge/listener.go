@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/proxy/edge"
+	"github.com/tidewater/relay/proxy/edge/balance"
+	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/servertls"
 )
 
@@ -19,7 +21,9 @@ type listener struct {
 	origin string // what its errors begin with
 
 	listen        string
-	backends      []string
+	backends      []pool.Entry
+	balance       balance.Policy
+	checkHTTP     string
 	checkInterval time.Duration
 	proxyProtocol bool
 
@@ -28,6 +32,8 @@ type listener struct {
 
 	backendTLS                                      bool
 	backendCA, backendName, backendCert, backendKey string
+
+	emptyCert, emptyCA bool // they were given as "", as by a template that has failed
 }
 
 // keys returns flags that set l, and have its present values as defaults.
@@ -36,10 +42,12 @@ func (l *listener) keys() *flag.FlagSet {
 	flags.SetOutput(io.Discard)
 	text := func(p *string, name, usage string) { flags.StringVar(p, name, *p, usage) }
 	text(&l.listen, "listen", "the `address` for clients, such as :443")
-	flags.Var(&list{items: &l.backends}, "backend", "the backends' `addresses`, with commas between; a client goes to the one with the fewest")
+	flags.Var(&backendList{entries: &l.backends}, "backend", "the backends' `addresses`, with commas between; a name stands for all its addresses")
+	flags.Var(&l.balance, "balance", "the `policy` for choosing a backend: source, round-robin or least-connections (the default)")
 	flags.DurationVar(&l.checkInterval, "check-interval", l.checkInterval, "how often each of several backends is checked; 0s for never")
+	text(&l.checkHTTP, "check-http", "a `path`, such as /health; a backend is up while a GET of it is answered with 2xx or 3xx")
 
-	flags.Var(&list{items: &l.certs}, "cert", "end TLS with the certificate chains in these PEM `files`, chosen by SNI; they are read again when they change")
+	flags.Var(&list{items: &l.certs, empty: &l.emptyCert}, "cert", "end TLS with the certificate chains in these PEM `files`, chosen by SNI; they are read again when they change")
 	flags.Var(&list{items: &l.privateKeys}, "key", "the PEM `files` of their private keys, in the same order (default: the certificates' own)")
 	flags.Var(&list{items: &l.alpn}, "alpn", "the `protocols` that the backends speak, best first, such as h2,http/1.1")
 	text(&l.ticketSecret, "ticket-secret", "a `file` of random text, the same on every gateway, with which they resume each other's TLS 1.2 sessions as well as 1.3's")
@@ -48,7 +56,7 @@ func (l *listener) keys() *flag.FlagSet {
 	// measure. See journal/decisions/edge.md.
 	flags.BoolVar(&l.proxyProtocol, "proxy-protocol", l.proxyProtocol, "tell the backend the client's address, in the PROXY protocol's version 2")
 	flags.BoolVar(&l.backendTLS, "backend-tls", l.backendTLS, "speak TLS to the backends")
-	text(&l.backendCA, "backend-ca", "the PEM `file` of the authority for their certificates, which is read again when it changes (default: the system's)")
+	flags.Var(fileName{&l.backendCA, &l.emptyCA}, "backend-ca", "the PEM `file` of the authority for their certificates, which is read again when it changes (default: the system's)")
 	text(&l.backendName, "backend-name", "the `name` that their certificates must have (default: each one's host)")
 	text(&l.backendCert, "backend-cert", "the PEM `file` of a certificate to show them")
 	text(&l.backendKey, "backend-key", "the PEM `file` of its private key (default: the certificate's own)")
@@ -56,9 +64,15 @@ func (l *listener) keys() *flag.FlagSet {
 }
 
 func (l *listener) route() (r edge.Route, err error) {
-	r = edge.Route{Listen: l.listen, Backends: l.backends, ProxyProtocol: l.proxyProtocol, CheckInterval: l.checkInterval}
-	if l.checkInterval != 0 && l.checkInterval < 10*time.Millisecond {
+	r.Listen = l.listen
+	r.Settings = pool.Settings{Backends: l.backends, Balance: l.balance, ProxyProtocol: l.proxyProtocol, CheckInterval: l.checkInterval, CheckHTTP: l.checkHTTP}
+	switch {
+	case l.checkInterval != 0 && l.checkInterval < 10*time.Millisecond:
 		return r, errors.New("check-interval must be 10ms or more, or 0s for no checks")
+	case l.checkHTTP != "" && !urlPath.MatchString(l.checkHTTP):
+		return r, fmt.Errorf("check-http: %q is not a path, such as /health", l.checkHTTP)
+	case l.checkHTTP != "" && l.checkInterval == 0:
+		return r, errors.New("check-http needs health checks, and a check-interval of 0s turns them off")
 	}
 	if err := l.checkAddresses(); err != nil {
 		return r, err
@@ -78,7 +92,8 @@ func (l *listener) checkAddresses() error {
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
-	for i, backend := range l.backends {
+	for i, entry := range l.backends {
+		backend := entry.Address
 		switch host, port, err := splitAddress(backend); {
 		case err != nil:
 			return fmt.Errorf("backend: %w", err)
@@ -86,9 +101,12 @@ func (l *listener) checkAddresses() error {
 			return fmt.Errorf("backend: %q names no host", backend)
 		case backend == l.listen || port == ownPort && isLoopback(host) && isAnyHost(ownHost):
 			return fmt.Errorf("backend: %s is this listener itself", backend)
-		case slices.Contains(l.backends[:i], backend):
+		case slices.ContainsFunc(l.backends[:i], func(e pool.Entry) bool { return e.Address == backend }):
 			return fmt.Errorf("backend: %s is given twice", backend)
 		}
+	}
+	if !slices.ContainsFunc(l.backends, func(e pool.Entry) bool { return e.Retire == 0 }) {
+		return errors.New("backend: all are retired, so a client that is sent away has nowhere to go")
 	}
 	return nil
 }

@@ -14,6 +14,8 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/coreos/go-systemd/v22/daemon"
+
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/proxy/edge"
 	"github.com/tidewater/relay/proxy/internal/awake"
@@ -59,6 +61,7 @@ func run(s *settings, reloads <-chan os.Signal) error {
 	if err := p.apply(s); err != nil {
 		return err
 	}
+	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // nobody need have asked
 	serving, stopping := context.WithCancel(context.Background())
 	go relay.SaveWakeups(serving)
 	go trimMemory(serving)

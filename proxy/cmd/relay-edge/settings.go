@@ -5,10 +5,11 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/proxy/edge"
+	"github.com/tidewater/relay/proxy/edge/balance"
 )
 
 // settings come from flags, and from a file whose keys are the flags' names.
@@ -81,7 +82,10 @@ func load(args []string) (*settings, error) {
 	if s.stopTimeout < 0 {
 		return nil, errors.New("stop-timeout cannot be negative")
 	}
-	return s, s.makeRoutes()
+	if err := s.makeRoutes(); err != nil {
+		return nil, err
+	}
+	return s, s.heedFaults()
 }
 
 func (s *settings) makeRoutes() error {
@@ -109,10 +113,11 @@ func (s *settings) makeRoutes() error {
 }
 
 func (s *settings) describe(w io.Writer) {
+	unset := []string{"", "false", "0", balance.LeastConnections.String()}
 	for _, l := range s.listeners {
-		fmt.Fprintf(w, "%s -> %s\n", l.listen, strings.Join(l.backends, ", "))
+		fmt.Fprintf(w, "%s -> %s\n", l.listen, &backendList{entries: &l.backends})
 		l.keys().VisitAll(func(f *flag.Flag) {
-			if value := f.Value.String(); value != "" && value != "false" && f.Name != "listen" && f.Name != "backend" {
+			if value := f.Value.String(); !slices.Contains(unset, value) && f.Name != "listen" && f.Name != "backend" {
 				fmt.Fprintf(w, "  %s: %s\n", f.Name, value)
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -62,31 +63,42 @@ func TestAWrongSettingIsNamed(t *testing.T) {
 	const good = "listen: :80\nbackend: a:1\n"
 	cert := testcert.New(t, "a.test").File
 	for text, want := range map[string]string{
-		"":                                    "both listen and backend are needed",
-		"listen: 80\nbackend: a:1":            `listen: "80" is not an address`,
-		"listen: :65536\nbackend: a:1":        "needs a port from 1 to 65535",
-		"listen: [::]:80":                     "needs quotes",
-		"listen: *:80":                        "leave the * out",
-		"listen: [a:1, b:2]":                  "edge.yaml:1: listen needs one address",
-		"listen: :80\nbackend: http://a":      `backend: "http://a" is not an address`,
-		"listen: :80\nbackend: 10.0.0.256:1":  "neither an IP address nor",
-		"listen: :80\nbackend: :81":           "names no host",
-		"listen: :80\nbackend: localhost:80":  "is this listener itself",
-		"listen: :80\nbackend: a:1, a:1":      "a:1 is given twice",
-		good + "backend: b:1":                 "edge.yaml:3: backend is given twice",
-		good + "backends: b:1":                `edge.yaml:3: unknown key "backends"`,
-		good + "cert:":                        "cert needs one or more files",
-		good + "cert: /none":                  "/none: no such file",
-		good + "alpn: h2":                     "need cert",
-		good + "backend-ca: x":                "need backend-tls",
-		good + "check-interval: 5":            "a time with its unit",
-		good + "proxy-protocol: v2":           `needs true or false, not "v2"`,
-		good + "metrics: :80":                 "port 80 is a listener's",
-		good + "listeners:\n\t- listen: :1":   "it has tabs",
-		good + "listeners: [{listen: ':1'}]":  "listen belongs in each of those",
-		good + "---\n" + good:                 "more than one YAML document",
-		good + "alpn: h2 mqtt\ncert: " + cert: "not a list of protocols",
-		good + "key: [a, b]\ncert: " + cert:   "cert names 1 files, and key names 2",
+		"":                                               "both listen and backend are needed",
+		"listen: 80\nbackend: a:1":                       `listen: "80" is not an address`,
+		"listen: :65536\nbackend: a:1":                   "needs a port from 1 to 65535",
+		"listen: [::]:80":                                "needs quotes",
+		"listen: *:80":                                   "leave the * out",
+		"listen: [a:1, b:2]":                             "edge.yaml:1: listen needs one address",
+		"listen: :80\nbackend: http://a":                 `backend: "http://a" is not an address`,
+		"listen: :80\nbackend: 10.0.0.256:1":             "neither an IP address nor",
+		"listen: :80\nbackend: :81":                      "names no host",
+		"listen: :80\nbackend: localhost:80":             "is this listener itself",
+		"listen: :80\nbackend: a:1, a:1":                 "a:1 is given twice",
+		"listen: :80\nbackend: {weight: 2}":              "a backend needs addr",
+		"listen: :80\nbackend: {addr: a:1, weight: 0}":   "weight needs one whole number from 1 to 1000",
+		"listen: :80\nbackend: {addr: a:1, wieght: 2}":   `unknown key "wieght"`,
+		"listen: :80\nbackend: {addr: a:1, retire: 5}":   "retire needs one rate",
+		"listen: :80\nbackend: {addr: a:1, retire: 5/s}": "all are retired",
+		good + "balance: leastconn":                      "source, round-robin or least-connections",
+		good + "check-http: health":                      "is not a path",
+		good + "check-http: \"/a\\r\\nb: c\"":            "is not a path",
+		good + "check-http: /\ncheck-interval: 0s":       "needs health checks",
+		good + "backends: &unused [b:1]":                 `unknown key "backends"`,
+		good + "<<: 5":                                   "expected lines of the form",
+		good + "backend: b:1":                            "edge.yaml:3: backend is given twice",
+		good + "backends: b:1":                           `edge.yaml:3: unknown key "backends"`,
+		good + "cert:":                                   "cert needs one or more files",
+		good + "cert: /none":                             "/none: no such file",
+		good + "alpn: h2":                                "need cert",
+		good + "backend-ca: x":                           "need backend-tls",
+		good + "check-interval: 5":                       "a time with its unit",
+		good + "proxy-protocol: v2":                      `needs true or false, not "v2"`,
+		good + "metrics: :80":                            "port 80 is a listener's",
+		good + "listeners:\n\t- listen: :1":              "it has tabs",
+		good + "listeners: [{listen: ':1'}]":             "listen belongs in each of those",
+		good + "---\n" + good:                            "more than one YAML document",
+		good + "alpn: h2 mqtt\ncert: " + cert:            "not a list of protocols",
+		good + "key: [a, b]\ncert: " + cert:              "cert names 1 files, and key names 2",
 		good + "cert: " + cert + "\nkey: " + testcert.New(t, "b.test").File: "does not match",
 		good + "cert: " + cert + "\nticket-secret: " + os.DevNull:           "under 32 characters",
 		"backend: a:1\nlisteners:\n- listen: :1\n- listen: 0.0.0.0:1":       "edge.yaml:4: two listeners have port 1",
@@ -101,4 +113,59 @@ func TestAWrongSettingIsNamed(t *testing.T) {
 func TestThePackagesExampleIsGood(t *testing.T) {
 	_, err := load([]string{"--config", "../../../deploy/edge.yaml"})
 	check(t, err)
+}
+
+func TestBackendsHaveWeightsBackupsAndRates(t *testing.T) {
+	const text = `listen: :80
+balance: source
+check-http: /health?deep=1
+backend: [10.0.1.5:8080, {addr: "10.0.1.6:8080", weight: 5}, {addr: "10.0.1.7:8080", backup: yes}, {addr: "app:1", retire: 30/m}]
+`
+	const want = ":80 -> 10.0.1.5:8080, 10.0.1.6:8080 (weight 5), 10.0.1.7:8080 (backup), app:1 (retired at 0.5/s)\n" +
+		"  balance: source\n  check-http: /health?deep=1\n  check-interval: 2s\n"
+	if got := described(t, text); got != want {
+		t.Fatal(got)
+	}
+}
+
+func TestAnchorsMergesAndEmptyDocumentsMeanWhatYAMLSays(t *testing.T) {
+	const text = `---
+x-first: &first c:1
+x-rest: &rest ["[::1]:2"]
+base: &base {proxy-protocol: on, check-interval: 5s, backend: a:1, <<: *base}
+listeners:
+  - &plain {<<: *base, listen: ":80"}
+  - proxy-protocol: no
+    <<: [{listen: ":81"}, *plain]
+    backend: [*first, *rest]
+---
+# nothing more
+`
+	if got := described(t, text); got != described(t, twoListeners) {
+		t.Fatal(got)
+	}
+}
+
+func TestTheCheckFindsWhatAStartOnlyLogs(t *testing.T) {
+	const good = "backend: a:1\nlisteners:\n- listen: :80\n  "
+	cert := testcert.New(t, "a.test").File
+	for text, want := range map[string]string{
+		good + `cert: ""`: "cert is empty",
+		good + "backend-tls: true\n  backend-ca: ''":                                "backend-ca is empty",
+		good + "alpn: [H2]\n  cert: " + cert:                                        "clients offer h2",
+		"cert: " + cert + "\n" + good + "cert: []":                                  ":80 ->",
+		"backend-ca: " + cert + "\n" + good + "backend-tls: true\n  backend-ca: ''": ":80 ->",
+	} {
+		if got := described(t, text, "--check"); !strings.Contains(got, want) {
+			t.Errorf("%q gave %q, which lacks %q", text, got, want)
+		}
+		if got := described(t, text); !strings.HasPrefix(got, ":80 ->") {
+			t.Errorf("%q does not start: %s", text, got)
+		}
+	}
+	s, err := load([]string{"--check", "--listen", ":80", "--backend", "a:1", "--cert", cert, "--backend-tls", "--backend-cert", cert, "--backend-ca", cert})
+	check(t, err)
+	if faults := s.faults(time.Now().AddDate(2, 0, 0)); len(faults) != 3 || !strings.Contains(faults[0].Error(), `"a.test" expired on`) {
+		t.Errorf("in two years it finds %v", faults)
+	}
 }

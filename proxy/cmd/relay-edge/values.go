@@ -8,22 +8,39 @@ import (
 	"strings"
 )
 
-// A list is a flag with commas between its items. It replaces its default, and then adds to itself if it is repeated.
+// A clearable is a flag that takes several items. It replaces its default, and then adds to itself if it is repeated.
+type clearable interface{ clear() }
+
+// A list is a clearable with commas between its items.
 type list struct {
 	items *[]string
+	empty *bool // if not nil, says whether it was given a text with no item
 	given bool
+}
+
+func (l *list) clear() {
+	if *l.items, l.given = nil, true; l.empty != nil {
+		*l.empty = false
+	}
 }
 
 func (l *list) Set(text string) error {
 	if !l.given {
-		*l.items, l.given = nil, true
+		l.clear()
 	}
-	for item := range strings.SplitSeq(text, ",") {
-		if item = strings.TrimSpace(item); item != "" {
-			*l.items = append(*l.items, item)
-		}
+	if *l.items = append(*l.items, splitList(text)...); l.empty != nil {
+		*l.empty = len(*l.items) == 0
 	}
 	return nil
+}
+
+func splitList(text string) (items []string) {
+	for item := range strings.SplitSeq(text, ",") {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
 }
 
 func (l *list) String() string {
@@ -33,9 +50,28 @@ func (l *list) String() string {
 	return strings.Join(*l.items, ",")
 }
 
+// A fileName is a flag that notes whether it was given an empty text, other than to undo a value.
+type fileName struct {
+	name  *string
+	empty *bool
+}
+
+func (f fileName) Set(text string) error {
+	*f.name, *f.empty = text, text == "" && (*f.name == "" || *f.empty)
+	return nil
+}
+
+func (f fileName) String() string {
+	if f.name == nil {
+		return ""
+	}
+	return *f.name
+}
+
 var (
 	// A host's last label has a letter, so that a mistyped IP address is not taken for a name.
 	hostName     = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
+	urlPath      = regexp.MustCompile(`^/([\w!$&'()*+,./:;=?@~-]|%[[:xdigit:]]{2})*$`)
 	protocolName = regexp.MustCompile(`^[[:graph:]]{1,255}$`)
 )
 

@@ -46,6 +46,9 @@ func (w *Watcher) Watch(ctx context.Context, ln relay.Listener, checks ...Check)
 func (w *Watcher) watch(ctx context.Context, tell func(*bool), checks []Check) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if ctx.Err() != nil {
+		return
+	}
 	if len(checks) == 0 {
 		w.watching = false
 		tell(nil)

@@ -1,0 +1,103 @@
+package pool
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater/relay/proxy/edge/metric"
+	"github.com/tidewater/relay/proxy/edge/names"
+)
+
+var (
+	pairsNow      = metric.Gauge("backend_connections", "This worker's connections to a backend, with those being dialled.", "backend")
+	downNow       = metric.Gauge("backend_down", "Listeners whose health checks say that a backend is down.", "backend")
+	failuresTotal = metric.Counter("backend_failures_total", "Dials and TLS handshakes that failed, apart from health checks.", "backend")
+)
+
+// A Backend is one address. It is shared by all pools, and outlasts a reload.
+type Backend struct {
+	addr  netip.AddrPort
+	text  string
+	pairs atomic.Int64 // those that are dialling it too
+	pools int          // that list it, under the registry's lock
+	guest Member       // is what a pair that moved here has, since no pool chose for it
+
+	pairsNow, downNow prometheus.Gauge
+	failures          prometheus.Counter
+	warnings          rate.Sometimes
+}
+
+// Address is its IP address and port.
+func (b *Backend) Address() string { return b.text }
+
+// Pairs counts those that it has, or that are dialling it.
+func (b *Backend) Pairs() int64 { return b.pairs.Load() }
+
+// Release stops counting a pair.
+func (b *Backend) Release() { b.count(-1) }
+
+func (b *Backend) count(more int64) {
+	b.pairs.Add(more)
+	b.pairsNow.Add(float64(more))
+}
+
+// A Registry has every backend that a pool lists, or that has pairs. Its zero value is ready to use.
+type Registry struct {
+	Resolver names.Resolver // nil for the system's
+
+	mu       sync.Mutex
+	backends map[netip.AddrPort]*Backend
+}
+
+// Arrive counts a pair that has moved here.
+func (r *Registry) Arrive(addr netip.AddrPort) *Member {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.at(addr)
+	b.count(1)
+	return &b.guest
+}
+
+func (r *Registry) at(addr netip.AddrPort) *Backend {
+	if b := r.backends[addr]; b != nil {
+		return b
+	}
+	if r.backends == nil {
+		r.backends = map[netip.AddrPort]*Backend{}
+	}
+	text := addr.String()
+	b := &Backend{addr: addr, text: text, warnings: rate.Sometimes{Interval: 10 * time.Second}}
+	b.pairsNow, b.downNow, b.failures = pairsNow.WithLabelValues(text), downNow.WithLabelValues(text), failuresTotal.WithLabelValues(text)
+	b.guest.Backend, r.backends[addr] = b, b
+	return b
+}
+
+func (r *Registry) list(addr netip.AddrPort) *Backend {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.at(addr)
+	b.pools++
+	return b
+}
+
+// unlist also forgets the backends that nothing needs, since a name may have new addresses for ever.
+func (r *Registry) unlist(gone []*Backend) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, b := range gone {
+		b.pools--
+	}
+	for addr, b := range r.backends {
+		if b.pools == 0 && b.Pairs() == 0 {
+			delete(r.backends, addr)
+			pairsNow.DeleteLabelValues(b.text)
+			downNow.DeleteLabelValues(b.text)
+			failuresTotal.DeleteLabelValues(b.text)
+		}
+	}
+}

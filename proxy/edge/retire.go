@@ -1,0 +1,68 @@
+package edge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater/relay/proxy/edge/pool"
+)
+
+// retiredLook is how often a retired backend is looked at for pairs, since more may move here.
+const retiredLook = time.Second
+
+// retireBackends starts to send away the clients of each entry that is retired. Listeners that have the same one share its rate.
+func (e *Edge) retireBackends(routes []*route) {
+	begun := map[pool.Entry]bool{}
+	for _, r := range routes {
+		for _, entry := range r.Backends {
+			if entry.Retire != 0 && !begun[entry] {
+				begun[entry] = true
+				sharing := slices.DeleteFunc(slices.Clone(routes), func(r *route) bool { return !slices.Contains(r.Backends, entry) })
+				go e.sendAway(r.inUse, entry, sharing)
+			}
+		}
+	}
+}
+
+func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) {
+	pace := rate.NewLimiter(entry.Retire, 1+int(entry.Retire/100)) // a timer is too coarse for each of thousands a second
+	for ctx.Err() == nil {
+		for _, p := range e.pairsOf(entry, routes) {
+			if !e.pairs.has(p) {
+				continue
+			} else if pace.Wait(ctx) != nil {
+				return
+			} else if e.pairs.has(p) {
+				p.listener.metrics.retired.Inc()
+				p.client.socket.Reset()
+			}
+		}
+		sleep(ctx, retiredLook)
+	}
+}
+
+func (e *Edge) pairsOf(entry pool.Entry, routes []*route) []*pair {
+	retired := map[*route][]*pool.Backend{}
+	for _, r := range routes {
+		if backends := r.pool.Retired(entry); len(backends) > 0 {
+			retired[r] = backends
+		}
+	}
+	if len(retired) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(e.pairs.all(), func(p *pair) bool {
+		m := p.backend.Load()
+		return m == nil || !slices.Contains(retired[p.listener.routeFor(p.client.conn)], m.Backend)
+	})
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
