@@ -22,8 +22,9 @@ func TestSocketIOOnTwoBackendsKeepsItsClientsWhileEachGatewayLosesPower(t *testi
 	fleet := labtest.Start(t, lab.Options{Gateways: 3, Fronts: 1, Workers: 1, EchoOnly: true, Egress: true})
 	gateways := []string{"gw1", "gw2", "gw3"}
 	startProgram(t, fleet.Command("backbone", "node", "clients/socketio/server.js", "9001", "9002")).line()
+	edges := map[string]program{}
 	for _, gateway := range gateways {
-		startEdge(t, fleet, gateway)
+		edges[gateway] = startEdge(t, fleet, gateway)
 	}
 
 	status := fleet.MustStatus()
@@ -48,6 +49,7 @@ func TestSocketIOOnTwoBackendsKeepsItsClientsWhileEachGatewayLosesPower(t *testi
 	for i, gateway := range gateways {
 		t.Log(fleet.MustRelay("drain", gateway))
 		fleet.MustRelay("lab", "fault", "kill", gateway)
+		_ = edges[gateway].Kill() // the lab ends only its own processes
 		if expectAllAnswered(); i < len(gateways)-1 {
 			fleet.MustRelay("lab", "fault", "restart", gateway)
 			startEdge(t, fleet, gateway)
@@ -57,14 +59,14 @@ func TestSocketIOOnTwoBackendsKeepsItsClientsWhileEachGatewayLosesPower(t *testi
 }
 
 // startEdge returns when the edge has told its supervisor that it serves.
-func startEdge(t *testing.T, fleet *labtest.Fleet, gateway string) {
+func startEdge(t *testing.T, fleet *labtest.Fleet, gateway string) program {
 	supervisor, err := net.ListenPacket("unixgram", filepath.Join(t.TempDir(), "n"))
 	agent, errAgent := fleet.AgentSocket(gateway)
 	if err = errors.Join(err, errAgent); err != nil {
 		t.Fatal(err)
 	}
 	defer supervisor.Close()
-	startProgram(t, fleet.Command(gateway, "env", "RELAY_AGENT="+agent, "NOTIFY_SOCKET="+supervisor.LocalAddr().String(),
+	edge := startProgram(t, fleet.Command(gateway, "env", "RELAY_AGENT="+agent, "NOTIFY_SOCKET="+supervisor.LocalAddr().String(),
 		filepath.Join(labtest.BinDir(t), "relay-edge"), "--listen", ":8000", "--backend", "198.18.3.1:9001,198.18.3.1:9002",
 		"--balance", "source", "--check-http", "/socket.io/socket.io.js"))
 	said := make([]byte, 100)
@@ -72,10 +74,12 @@ func startEdge(t *testing.T, fleet *labtest.Fleet, gateway string) {
 	if n, _, err := supervisor.ReadFrom(said); string(said[:n]) != "READY=1" {
 		t.Fatalf("the edge on %s said %q: %v", gateway, said[:n], err)
 	}
+	return edge
 }
 
 // A program runs until the test ends.
 type program struct {
+	*os.Process
 	t      *testing.T
 	stdin  io.Writer
 	stdout *os.File
@@ -90,7 +94,7 @@ func startProgram(t *testing.T, cmd *exec.Cmd) program {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = cmd.Process.Kill(); _ = cmd.Wait() })
-	return program{t, stdin, stdout.(*os.File), bufio.NewReader(stdout)}
+	return program{cmd.Process, t, stdin, stdout.(*os.File), bufio.NewReader(stdout)}
 }
 
 func (p program) line() string {
