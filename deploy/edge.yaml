@@ -6,7 +6,12 @@ check-interval: 2s
 
 listeners:
   - listen: :443
-    backend: [10.0.1.5:8080, 10.0.1.6:8080]
+    backend:
+      - 10.0.1.5:8080
+      - {addr: "10.0.1.6:8080", weight: 2}
+    # Or round-robin. With source, one client address always gets the same backend.
+    balance: least-connections
+    #check-http: /health
     # With no certificate, everything is passed through.
     #cert: [/etc/relay/edge/example.com.pem, /etc/relay/edge/example.org.pem]
     #alpn: [h2, http/1.1]

@@ -35,6 +35,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The datapath: replaying in order, and what a packet costs](datapath.md)
 - [Deadlines and eviction](deadlines.md)
 - [relay-edge: a pair that holds nothing](edge.md)
+- [relay-edge: choosing backends, and knowing that they work](edge-backends.md)
 - [Egress addresses](egress-addresses.md)
 - [Failing static](fail-static.md)
 - [Three gaps in failing static](fail-static-gaps.md)
