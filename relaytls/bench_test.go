@@ -92,7 +92,7 @@ func BenchmarkMove(b *testing.B) {
 	c, inner := newPair(b, tls13).server, layertest.NewClient().Server()
 	b.ReportAllocs()
 	for b.Loop() {
-		own, upper, err := format.Unwrap(format.Wrap(c.save().marshal(), nil))
+		own, upper, err := format.Unwrap(c.save().wrap(format, nil))
 		must(b, err)
 		must(b, checkState(own))
 		_, err = restore(inner, own, upper)

@@ -74,7 +74,7 @@ func (c *Conn) Handoff(state []byte) error {
 			return nil, fmt.Errorf("relaytls: a broken connection has nothing to move: %w", c.readErr)
 		}
 		c.inner.Unread(c.input.Bytes())
-		return formatOf(c.isClient).Wrap(c.save().marshal(), state), nil
+		return c.save().wrap(formatOf(c.isClient), state), nil
 	})
 }
 

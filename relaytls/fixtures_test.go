@@ -160,3 +160,14 @@ func expectError(t testing.TB, r io.Reader, want error) {
 		t.Fatalf("Read = %d, %v; want %v", n, err, want)
 	}
 }
+
+func (s *saved) marshal() []byte { return s.appendTo(nil) }
+
+func unmarshal(own []byte) (*saved, error) {
+	s := new(saved)
+	return s, s.unmarshal(own)
+}
+
+func newDirection(s *suite, k keys, seq uint64) (*direction, error) {
+	return &direction{suite: s, keys: k, seq: seq}, s.available()
+}

@@ -38,17 +38,20 @@ func recordSize(header []byte) int { return headerSize + int(binary.BigEndian.Ui
 type direction struct {
 	suite *suite
 	keys  keys
-	seq   uint64 // of the next record
-	aead  cipher.AEAD
+	seq   uint64      // of the next record
+	aead  cipher.AEAD // see cipher
 
 	// Scratch space: on the stack, these would escape through aead.
 	nonce      [nonceSize]byte
 	additional [13]byte
 }
 
-func newDirection(s *suite, k keys, seq uint64) (*direction, error) {
-	aead, err := s.aead(k.key)
-	return &direction{suite: s, keys: k, seq: seq, aead: aead}, err
+// cipher is built at first use, since a connection may move again before that. The suite is available, and the key fits it.
+func (d *direction) cipher() cipher.AEAD {
+	if d.aead == nil {
+		d.aead, _ = d.suite.aead(d.keys.key)
+	}
+	return d.aead
 }
 
 // update moves on to the next generation of TLS 1.3 keys.
@@ -57,11 +60,7 @@ func (d *direction) update() error {
 	if err != nil {
 		return err
 	}
-	aead, err := d.suite.aead(next.key)
-	if err != nil {
-		return err
-	}
-	d.keys, d.aead, d.seq = next, aead, 0
+	d.keys, d.aead, d.seq = next, nil, 0
 	return nil
 }
 
@@ -71,12 +70,12 @@ func (d *direction) seal(dst []byte, typ recordType, content []byte) []byte {
 		dst = appendHeader(dst, typeData, len(content)+1+tagSize)
 		body := len(dst)
 		dst = append(append(dst, content...), byte(typ))
-		dst = d.aead.Seal(dst[:body], d.nonceFor(d.seq), dst[body:], dst[body-headerSize:body])
+		dst = d.cipher().Seal(dst[:body], d.nonceFor(d.seq), dst[body:], dst[body-headerSize:body])
 	} else {
 		dst = appendHeader(dst, typ, d.suite.explicitNonceSize+len(content)+tagSize)
 		nonce := d.nonceFor(d.seq)
 		dst = append(dst, nonce[d.suite.ivSize():]...)
-		dst = d.aead.Seal(dst, nonce, content, d.additionalData(typ, len(content)))
+		dst = d.cipher().Seal(dst, nonce, content, d.additionalData(typ, len(content)))
 	}
 	d.seq++
 	return dst
@@ -103,7 +102,7 @@ func (d *direction) openTLS13(header, body []byte) (recordType, []byte, error) {
 	if recordType(header[0]) != typeData {
 		return 0, nil, alertUnexpectedMessage
 	}
-	padded, err := d.aead.Open(body[:0], d.nonceFor(d.seq), body, header)
+	padded, err := d.cipher().Open(body[:0], d.nonceFor(d.seq), body, header)
 	if err != nil {
 		return 0, nil, alertBadRecordMAC
 	}
@@ -127,7 +126,7 @@ func (d *direction) openTLS12(header, body []byte) (recordType, []byte, error) {
 	nonce := d.nonceFor(d.seq)
 	copy(nonce[d.suite.ivSize():], body) // the peer chooses its explicit nonces
 	body = body[explicit:]
-	content, err := d.aead.Open(body[:0], nonce, body, d.additionalData(typ, size))
+	content, err := d.cipher().Open(body[:0], nonce, body, d.additionalData(typ, size))
 	if err != nil {
 		return 0, nil, alertBadRecordMAC
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater/relay/internal/layer"
 )
 
-// format's version must change with any change to marshal that another build could misread.
+// format's version must change with any change to appendTo that another build could misread.
 var format = layer.Format{Name: "relaytls", Version: 1}
 
 var errMalformedState = errors.New("relaytls: the state is malformed")
@@ -41,8 +41,8 @@ func (c *Conn) save() *saved {
 }
 
 func restore(inner relay.Conn, own, upper []byte) (relay.Conn, error) {
-	s, err := unmarshal(own)
-	if err != nil {
+	var s saved
+	if err := s.unmarshal(own); err != nil {
 		return nil, err
 	}
 	c := &Conn{
@@ -56,24 +56,22 @@ func restore(inner relay.Conn, own, upper []byte) (relay.Conn, error) {
 	return c, c.setKeys(s.in, s.out)
 }
 
-func (c *Conn) setKeys(in, out savedDirection) (err error) {
+func (c *Conn) setKeys(in, out savedDirection) error {
 	suite := suites[c.facts.suite]
-	if c.in, err = newDirection(suite, in.keys, in.seq); err != nil {
-		return err
-	}
-	c.out, err = newDirection(suite, out.keys, out.seq)
-	return err
+	both := &[2]direction{{suite: suite, keys: in.keys, seq: in.seq}, {suite: suite, keys: out.keys, seq: out.seq}}
+	c.in, c.out = &both[0], &both[1]
+	return suite.available()
 }
 
 // checkState runs on a target before the commit. It must seal nothing: the
 // move may yet be aborted, and then the source goes on from the same counters.
 func checkState(own []byte) error {
-	s, err := unmarshal(own)
-	if err != nil {
+	var s saved
+	if err := s.unmarshal(own); err != nil {
 		return err
 	}
-	if _, err := suites[s.facts.suite].aead(s.out.keys.key); err != nil {
-		return fmt.Errorf("relaytls: the connection's cipher is not available here: %w", err)
+	if err := suites[s.facts.suite].available(); err != nil {
+		return err
 	}
 	if _, err := s.facts.parse(); err != nil {
 		return fmt.Errorf("relaytls: the client's certificate cannot be read here: %w", err)
@@ -81,8 +79,11 @@ func checkState(own []byte) error {
 	return nil
 }
 
-func (s *saved) marshal() []byte {
-	e := make(layer.Encoder, 0, 256+len(s.plaintext))
+func (s *saved) wrap(f layer.Format, upper []byte) []byte {
+	return f.End(s.appendTo(f.Begin(192+len(s.facts.serverName)+len(s.plaintext)+len(upper))), upper)
+}
+
+func (s *saved) appendTo(e layer.Encoder) []byte {
 	s.facts.encode(&e)
 	s.in.encode(&e)
 	s.out.encode(&e)
@@ -95,9 +96,9 @@ func (s *saved) marshal() []byte {
 	return e
 }
 
-func unmarshal(own []byte) (*saved, error) {
+func (s *saved) unmarshal(own []byte) error {
 	d := layer.NewDecoder(own)
-	s := &saved{
+	*s = saved{
 		facts: decodeFacts(d),
 		in:    decodeDirection(d), out: decodeDirection(d),
 		plaintext: d.Bytes(), keyUpdate: d.Bytes(),
@@ -105,16 +106,16 @@ func unmarshal(own []byte) (*saved, error) {
 		failures: layer.DecodeFailures(d),
 	}
 	if !d.Done() {
-		return nil, errMalformedState
+		return errMalformedState
 	}
 	suite, ok := suites[s.facts.suite]
 	if !ok {
-		return nil, errors.New("relaytls: the state's cipher suite is unknown to this build")
+		return errors.New("relaytls: the state's cipher suite is unknown to this build")
 	}
 	if !s.in.keys.fit(suite) || !s.out.keys.fit(suite) || len(s.keyUpdate) > len(keyUpdateHeader) && s.keyUpdate[0] != typeTicket {
-		return nil, errMalformedState
+		return errMalformedState
 	}
-	return s, nil
+	return nil
 }
 
 func (k keys) fit(s *suite) bool {

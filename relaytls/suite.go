@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"crypto/tls"
+	"fmt"
 	"hash"
+	"sync"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -20,6 +22,10 @@ type suite struct {
 	// explicitNonceSize is how much of the nonce is sent in each record.
 	// The rest comes from the IV.
 	explicitNonceSize int
+
+	probe    sync.Once
+	hashSize int
+	missing  error
 }
 
 var (
@@ -51,7 +57,21 @@ func (s *suite) secretSize() int {
 	if !s.tls13 {
 		return 0
 	}
-	return s.hash().Size()
+	s.probe.Do(s.try)
+	return s.hashSize
+}
+
+// available fails if this process may not use the suite's cipher, as under a FIPS policy.
+func (s *suite) available() error {
+	s.probe.Do(s.try)
+	return s.missing
+}
+
+func (s *suite) try() {
+	s.hashSize = s.hash().Size()
+	if _, err := s.aead(make([]byte, s.keySize)); err != nil {
+		s.missing = fmt.Errorf("relaytls: the connection's cipher is not available here: %w", err)
+	}
 }
 
 func newGCM(key []byte) (cipher.AEAD, error) {

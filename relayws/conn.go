@@ -77,6 +77,6 @@ func (c *Conn) Handoff(state []byte) error {
 			return nil, fmt.Errorf("relayws: a broken connection has nothing to move: %w", c.readErr)
 		}
 		c.inner.Unread(c.input.Bytes())
-		return format.Wrap(c.save().marshal(), state), nil
+		return c.save().wrap(state), nil
 	})
 }

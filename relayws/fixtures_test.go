@@ -178,3 +178,5 @@ func clientFrame(op opcode, final bool, payload string) []byte {
 func closeBody(status Status, reason string) string {
 	return string([]byte{byte(status >> 8), byte(status)}) + reason
 }
+
+func (s *saved) marshal() []byte { return s.appendTo(nil) }

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater/relay/internal/layer"
 )
 
-// format's version must change with any change to marshal that another build could misread.
+// format's version must change with any change to appendTo that another build could misread.
 var format = layer.Format{Name: "relayws", Version: 2}
 
 var errMalformedState = errors.New("relayws: the state is malformed")
@@ -50,8 +50,12 @@ func (c *Config) checkState(own []byte) error {
 	return err
 }
 
-func (s *saved) marshal() []byte {
-	e := make(layer.Encoder, 0, 64+len(s.incoming.partial)+len(s.incoming.ready))
+func (s *saved) wrap(upper []byte) []byte {
+	size := 32 + len(s.facts.requestURI) + len(s.facts.user) + len(s.incoming.partial) + len(s.incoming.ready) + len(upper)
+	return format.End(s.appendTo(format.Begin(size)), upper)
+}
+
+func (s *saved) appendTo(e layer.Encoder) []byte {
 	e.Bytes([]byte(s.facts.requestURI))
 	e.Bytes([]byte(s.facts.subprotocol))
 	e.Bytes([]byte(s.facts.user))
@@ -66,9 +70,9 @@ func (s *saved) marshal() []byte {
 	return e
 }
 
-func (c *Config) unmarshal(own []byte) (s *saved, err error) {
+func (c *Config) unmarshal(own []byte) (s saved, err error) {
 	d := layer.NewDecoder(own)
-	s = &saved{
+	s = saved{
 		facts:     facts{requestURI: string(d.Bytes()), subprotocol: string(d.Bytes()), user: string(d.Bytes()), deflate: d.Bool()},
 		incoming:  decodeIncoming(d),
 		lastPong:  d.Bytes(),
@@ -79,10 +83,10 @@ func (c *Config) unmarshal(own []byte) (s *saved, err error) {
 	}
 	s.failures = layer.DecodeFailures(d)
 	if err != nil || !d.Done() || !s.incoming.consistent() {
-		return nil, errMalformedState
+		return saved{}, errMalformedState
 	}
 	if size := s.incoming.frame.left + uint64(len(s.incoming.partial)); size > uint64(c.MaxMessageSize) {
-		return nil, fmt.Errorf("relayws: a message of %d bytes is arriving, and the limit here is %d", size, c.MaxMessageSize)
+		return saved{}, fmt.Errorf("relayws: a message of %d bytes is arriving, and the limit here is %d", size, c.MaxMessageSize)
 	}
 	return s, nil
 }

@@ -22,10 +22,18 @@ type Format struct {
 
 // Wrap puts a layer's own state in front of that of the layer above.
 func (f Format) Wrap(own, upper []byte) []byte {
-	state := scratch.Get(f.headerSize() + len(own) + len(upper))
-	state = append(append(state, f.Name...), f.Version)
-	state = binary.BigEndian.AppendUint32(state, uint32(len(own)))
-	return append(append(state, own...), upper...)
+	return f.End(append(f.Begin(len(own)+len(upper)), own...), upper)
+}
+
+// Begin and End are Wrap for a state that is encoded in place, between them. size is a guess at both states together.
+func (f Format) Begin(size int) Encoder {
+	return append(append(scratch.Get(f.headerSize()+size), f.Name...), f.Version, 0, 0, 0, 0)
+}
+
+// End returns the whole state.
+func (f Format) End(e Encoder, upper []byte) []byte {
+	binary.BigEndian.PutUint32(e[len(f.Name)+1:], uint32(len(e)-f.headerSize()))
+	return append(e, upper...)
 }
 
 // Names reports whether state is of this layer, in any version.

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/examples/tidewater/auth"
 	"github.com/tidewater/relay/fanout/backbone"
@@ -199,12 +197,11 @@ func (a aging) AcceptConn() (relay.Conn, error) {
 
 func (c agedConn) State() []byte {
 	state, _ := parseState(c.Conn.State())
-	if state.PublishingMs == 0 {
+	if state.publishingMs == 0 {
 		return c.Conn.State()
 	}
-	state.PublishingMs += int64(backbone.PublishTimeout / time.Millisecond)
-	aged, _ := proto.Marshal(state)
-	return aged
+	state.publishingMs += int64(backbone.PublishTimeout / time.Millisecond)
+	return state.encode()
 }
 
 // The backbone would have forgotten the first try, and made a second message.

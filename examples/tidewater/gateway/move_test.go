@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
 )
 
@@ -132,10 +130,10 @@ func TestALoginInFlightFinishesWhereItBegan(t *testing.T) {
 }
 
 func TestStateThatCannotBeReadIsRefused(t *testing.T) {
-	future, _ := proto.Marshal(&State{Version: stateVersion + 1})
-	for _, state := range [][]byte{future, []byte("\xff")} {
-		if checkState(state) == nil {
-			t.Errorf("accepted %q", state)
+	future := appendNumber(nil, fieldVersion, stateVersion+1)
+	for _, saved := range [][]byte{future, []byte("\xff"), appendBytes(new(state).encode(), fieldMark, appendBytes(nil, 2, "short"))} {
+		if checkState(saved) == nil {
+			t.Errorf("accepted %q", saved)
 		}
 	}
 }

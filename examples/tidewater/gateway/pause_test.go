@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/fanout/backbone"
 )
@@ -26,12 +24,11 @@ type frozenConn struct{ relay.Conn }
 
 func (c frozenConn) State() []byte {
 	state, _ := parseState(c.Conn.State())
-	if state.PublishingSinceMs == 0 {
+	if state.publishingSinceMs == 0 {
 		return c.Conn.State()
 	}
-	state.PublishingSinceMs -= (6 * time.Minute).Milliseconds()
-	older, _ := proto.Marshal(state)
-	return older
+	state.publishingSinceMs -= (6 * time.Minute).Milliseconds()
+	return state.encode()
 }
 
 func TestALongHandoffCountsTowardsTheRetriesOfAPub(t *testing.T) {
