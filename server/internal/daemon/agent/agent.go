@@ -153,7 +153,8 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	defer sender.streams.Close()
 	var drainer *drain.Drainer
 	admission := admission{members, h.Gate, c.Store, func() handoff.Admission { return drainer.Terms() }}
-	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey), errands, &users{}}
+	old := &oldFleet{versions: func() version.Fleet { return memory.Read().Members.Versions }}
+	ops := socketOps{h.Repair, h.Descriptors, h.Gate, newTicketKey(layout.HashKey, old), errands, &users{}, old}
 	load := balancer.NewLoadMeter(self, h.Gate, balancedGateway{mail, counters}, c.Log)
 	resetter := failover.NewResetter(cmp.Or(c.ResetRate, failover.DefaultResetRate))
 	destroyer := newDestroyer(h.Table, c.Log)

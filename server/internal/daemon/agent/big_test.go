@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/internal/workerlink"
-	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/agent/host"
@@ -26,13 +23,10 @@ func (idleKernel) Cookie(int) (uint64, error)                           { return
 func TestATicketFitsInAMessageHoweverMuchIsQueued(t *testing.T) {
 	flow := steering.NewFlow(netip.MustParseAddrPort("198.51.100.1:1"), netip.MustParseAddrPort("192.0.2.1:7000"))
 	queue := make([]byte, workerlink.MaxMessage)
-	snapshot, _ := proto.Marshal(&repair.Snapshot{
-		Local:  &repair.Endpoint{Addr: flow.Service.Addr().AsSlice(), Port: 7000},
-		Remote: &repair.Endpoint{Addr: flow.Client.Addr().AsSlice(), Port: 1},
-		Send:   &repair.Sender{Window: 1, Data: queue}, Receive: &repair.Receiver{Data: queue},
-	})
-	frozen, _ := proto.Marshal(&wire.Frozen{Socket: snapshot, User: "root"})
-	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, windows: idleWindows{}, tickets: newTicketKey([16]byte{})}
+	frozen := frozenGroup{"root", []frozenSocket{{state: &repair.Snapshot{
+		Local: flow.Service, Remote: flow.Client, Send: repair.Sender{Window: 1, Data: queue}, Receive: repair.Receiver{Data: queue},
+	}}}}.append(nil)
+	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, windows: idleWindows{}, tickets: newTicketKey([16]byte{}, nil)}
 	s, err := ops.restore(handoff.Conn{Flow: flow, Snapshot: frozen}, 0, false)
 	if err != nil {
 		t.Fatal(err)

@@ -36,13 +36,13 @@ func (l *loop) dump(a handoff.Dump) {
 	}
 	l.background.Go(func() {
 		queued, waited := l.ops.awaitDeparture(sockets, a.Wait())
-		d := newDumping(sockets)
+		d, urgentByte := newDumping(sockets), l.ops.windows.UrgentByte
 		dump := func(i int) handoff.Result {
 			if queued[i] {
 				return handoff.Result{Failed: errQueued}
 			}
 			return l.ops.dump(sockets[i], repair.DumpOptions{
-				Fenced: now() - fenced, Insist: a.Insist, OrEnded: slices.Contains(a.Ended, a.Loans[i].Socket),
+				Fenced: now() - fenced, Insist: a.Insist, OrEnded: slices.Contains(a.Ended, a.Loans[i].Socket), UrgentByte: urgentByte,
 			})
 		}
 		withPatience(patience, func() { d.run(dump) }, func(<-chan struct{}) {

@@ -7,13 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
-	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
 // maxHeard bounds how long one worker's messages keep the loop.
@@ -234,21 +231,18 @@ func (s *workerServer) examineSuspended(sock *socket, port uint16) (adopted bool
 	local, remote, err := s.ops.repair.Ends(sock.fd)
 	if err != nil {
 		sock.disconnected = true
-		return ticket.Adopted, nil //nolint:nilerr // there is nothing to wake
+		return ticket.adopted, nil //nolint:nilerr // there is nothing to wake
 	}
 	if sock.flow = steering.NewFlow(remote, local); !s.layout.Steers(sock.flow) || !s.mayServe(port, sock.flow) {
 		return false, fmt.Errorf("%v is not a connection of the worker's service", sock.flow)
 	}
-	if len(ticket.Socket) == 0 {
+	if ticket.dormant == nil {
 		sock.fenced = s.ops.repair.Frozen(sock.fd) // which only an agent can have done
 		sock.endangered = s.ops.repair.Endangered(sock.fd)
-		return ticket.Adopted, nil
+		return ticket.adopted, nil
 	}
 
-	sock.dormant = &repair.Snapshot{}
-	if err := proto.Unmarshal(ticket.Socket, sock.dormant); err != nil {
-		return false, err
-	}
+	sock.dormant = ticket.dormant
 	if local, remote := sock.dormant.Ends(); steering.NewFlow(remote, local) != sock.flow {
 		return false, errors.New("the ticket is for another connection")
 	}

@@ -45,7 +45,7 @@ func (l *loop) restore(a handoff.Restore) {
 					l.borrowed[socketKey{a.Handoff, results[i].Socket}] = s
 				}
 				for _, m := range s.group() {
-					l.noteArrival(m.flow, m.dormant.GetNegotiated().GetSack())
+					l.noteArrival(m.flow, m.dormant.Negotiated.Sack)
 				}
 			}
 			l.step(handoff.Restored{Handoff: a.Handoff, Results: results})

@@ -1,9 +1,6 @@
 package agent
 
 import (
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
@@ -19,9 +16,7 @@ func (l *loop) prompt(a handoff.Prompt) {
 func (l *loop) establish(a handoff.Establish) {
 	conn := handoff.Conn{Flow: a.Opening.Flow}
 	if w := l.workers[a.Like]; w != nil {
-		// An error leaves no snapshot, and then the restore fails.
-		state, _ := proto.Marshal(repair.Opened(a.Opening, now(), w.inherited))
-		conn.Snapshot, _ = proto.Marshal(&wire.Frozen{User: w.user, Socket: state})
+		conn.Snapshot = frozenGroup{w.user, []frozenSocket{{state: repair.Opened(a.Opening, now(), w.inherited)}}}.append(nil)
 	}
 	l.restore(handoff.Restore{Handoff: a.Handoff, Conns: []handoff.Conn{conn}})
 }

@@ -2,14 +2,10 @@ package agent
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/internal/workerlink"
-	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
@@ -17,29 +13,35 @@ import (
 
 // dump makes one snapshot of a whole group, or none. Its verdict thaws those that were dumped in vain.
 func (o socketOps) dump(first *socket, options repair.DumpOptions) (r handoff.Result) {
-	var parts []*wire.Frozen
+	g, size := frozenGroup{user: first.owner.name}, 0
 	for _, s := range first.group() {
-		frozen, timeWait, err := o.dumpOne(s, options)
+		state, err := o.dumpOne(s, options)
 		if err != nil {
 			return handoff.Result{Failed: socketTrouble(err)}
 		}
-		if parts = append(parts, frozen); timeWait {
+		if g.sockets = append(g.sockets, frozenSocket{state, s.cargo}); state.TimeWait {
 			r.TimeWaits = append(r.TimeWaits, s.flow)
 		}
+		size += usualSnapshot + state.Queued() + len(s.cargo.GetState()) + len(s.cargo.GetUnread()) + len(s.cargo.GetUnflushed())
 	}
-	parts[0].User, parts[0].Legs = first.owner.name, parts[1:]
-	packed, err := proto.Marshal(parts[0])
-	r.Snapshot, r.Failed = packed, socketTrouble(err)
+	r.Snapshot = o.encode(g, size)
 	return r
 }
 
-func (o socketOps) dumpOne(s *socket, options repair.DumpOptions) (_ *wire.Frozen, timeWait bool, _ error) {
+// encode is given a guess at the size.
+func (o socketOps) encode(g frozenGroup, size int) []byte {
+	if o.old.lasts() {
+		return g.appendNested(nil)
+	}
+	return g.append(make([]byte, 0, size))
+}
+
+func (o socketOps) dumpOne(s *socket, options repair.DumpOptions) (*repair.Snapshot, error) {
 	// Again, since the end of an earlier loan may have crossed the start of this one.
 	if err := o.repair.Suspend(s.fd); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	options.Inherited, options.LastDeparture = s.inherited, o.windows.LastDeparture(s.flow)
-	options.UrgentByte = o.windows.UrgentByte
 	snapshot, err := o.repair.Dump(s.fd, options)
 	if err == nil {
 		err = o.noteWindow(s.fd, snapshot)
@@ -47,11 +49,7 @@ func (o socketOps) dumpOne(s *socket, options repair.DumpOptions) (_ *wire.Froze
 	if err == nil && !options.OrEnded { // the tuple of one that has ended may have a new client
 		err = o.windows.SpendCookie(s.flow)
 	}
-	if err != nil {
-		return nil, false, err
-	}
-	state, err := proto.Marshal(snapshot)
-	return &wire.Frozen{Socket: state, Cargo: s.cargo}, snapshot.TimeWait, err
+	return snapshot, err
 }
 
 // noteWindow has the gate answer a waiting socket's probes.
@@ -59,51 +57,45 @@ func (o socketOps) noteWindow(fd int, snapshot *repair.Snapshot) error {
 	if !snapshot.WaitsShut() {
 		return nil
 	}
-	return o.windows.NoteShutWindow(fd, snapshot.GetSend().GetSeq())
+	return o.windows.NoteShutWindow(fd, snapshot.Send.Seq)
 }
 
 func portOf(c handoff.Conn) uint16 { return cmp.Or(c.Service, c.Flow.Service).Port() }
 
 // restore makes all of a group's sockets, or none. It looks their owner up only if a worker of root's may adopt them.
 func (o socketOps) restore(c handoff.Conn, age time.Duration, forRoot bool) (*socket, error) {
-	frozen := &wire.Frozen{}
-	switch err := proto.Unmarshal(c.Snapshot, frozen); {
-	case err != nil:
-		return nil, fmt.Errorf("malformed snapshot: %w", err)
-	case frozen.User == "":
-		return nil, errors.New("malformed snapshot: it names no user")
-	case len(frozen.Legs) != len(c.Legs):
-		return nil, fmt.Errorf("malformed snapshot: it has %d legs, not %d", len(frozen.Legs), len(c.Legs))
+	var g frozenGroup
+	if err := g.decode(c.Snapshot); err != nil {
+		return nil, err
 	}
-	owner := owner{name: frozen.User}
+	if len(g.sockets) != 1+len(c.Legs) {
+		return nil, fmt.Errorf("%w: it has %d legs, not %d", repair.ErrMalformed, len(g.sockets)-1, len(c.Legs))
+	}
+	owner := owner{name: g.user}
 	if forRoot {
-		local, _ := o.users.find(frozen.User) // without such a user here, it becomes root's
+		local, _ := o.users.find(g.user) // without such a user here, it becomes root's
 		owner.uid = local.uid
 	}
-	var made []*socket
-	parts := append([]*wire.Frozen{frozen}, frozen.Legs...)
-	for i, flow := range c.Flows() {
-		s := &socket{flow: flow, fd: workerlink.NoFD, owner: owner, since: now() - age}
-		made = append(made, s)
-		if err := o.restoreOne(s, parts[i], portOf(c), age); err != nil {
-			o.close(made...) // which is silent, since they are dormant
+	var first *socket
+	for i, frozen := range g.sockets {
+		s := &socket{flow: c.Flow, fd: workerlink.NoFD, owner: owner, since: now() - age, dormant: frozen.state, cargo: frozen.cargo}
+		if i == 0 {
+			first = s
+		} else {
+			s.flow, first.legs = c.Legs[i-1], append(first.legs, s)
+		}
+		if err := o.restoreOne(s, portOf(c), age); err != nil {
+			o.close(first) // which is silent, since they are dormant
 			return nil, err
 		}
 	}
-	made[0].legs = made[1:]
-	return made[0], nil
+	return first, nil
 }
 
-func (o socketOps) restoreOne(s *socket, frozen *wire.Frozen, port uint16, age time.Duration) error {
-	if s.cargo, s.dormant = frozen.Cargo, new(repair.Snapshot); s.cargo == nil {
-		s.cargo = &workerlink.Cargo{}
-	}
-	if err := proto.Unmarshal(frozen.Socket, s.dormant); err != nil {
-		return fmt.Errorf("malformed snapshot: %w", err)
-	}
+func (o socketOps) restoreOne(s *socket, port uint16, age time.Duration) error {
 	// Only the offered flow is fenced.
-	if local, remote := s.dormant.Ends(); steering.NewFlow(remote, local) != s.flow {
-		return errors.New("malformed snapshot: it is of another connection")
+	if steering.NewFlow(s.dormant.Remote, s.dormant.Local) != s.flow {
+		return fmt.Errorf("%w: it is of another connection", repair.ErrMalformed)
 	}
 	fd, err := o.repair.Restore(s.dormant, age)
 	if err != nil {
@@ -117,10 +109,7 @@ func (o socketOps) restoreOne(s *socket, frozen *wire.Frozen, port uint16, age t
 	if err != nil {
 		return err
 	}
-	if len(frozen.Socket) > maxTicket/2 {
-		frozen.Socket, _ = proto.Marshal(s.dormant.Brief()) // it was unmarshalled a moment ago
-	}
-	s.id, s.ticket = socketID(port, cookie), o.tickets.issue(cookie, frozen.Socket)
+	s.id, s.ticket = socketID(port, cookie), o.tickets.issue(cookie, s.dormant)
 	return nil
 }
 

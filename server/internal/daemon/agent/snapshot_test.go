@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater/relay/internal/workerlink"
-	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/agent/host"
@@ -45,15 +44,12 @@ func (k *groupKernel) note(what string, fd int) error {
 }
 
 func (k *groupKernel) Dump(fd int, _ repair.DumpOptions) (*repair.Snapshot, error) {
-	end := func(a netip.AddrPort) *repair.Endpoint {
-		return &repair.Endpoint{Addr: a.Addr().AsSlice(), Port: uint32(a.Port())}
-	}
 	f := flowFrom(fd)
-	return &repair.Snapshot{Local: end(f.Service), Remote: end(f.Client), Send: &repair.Sender{Window: 1}, TimeWait: fd == 3}, k.note("dump", fd)
+	return &repair.Snapshot{Local: f.Service, Remote: f.Client, Send: repair.Sender{Window: 1}, TimeWait: fd == 3}, k.note("dump", fd)
 }
 
 func (k *groupKernel) Restore(s *repair.Snapshot, _ time.Duration) (int, error) {
-	return int(s.Remote.Port), k.note("restore", int(s.Remote.Port))
+	return int(s.Remote.Port()), k.note("restore", int(s.Remote.Port()))
 }
 
 func (*groupKernel) Suspend(int) error                     { return nil }
@@ -83,7 +79,7 @@ func (*groupKernel) Ends(fd int) (local, remote netip.AddrPort, _ error) {
 
 func (k *groupKernel) ops() socketOps {
 	k.done, k.closed = map[string][]int{}, make(chan int, 3)
-	return socketOps{repair: k, fds: k, windows: k, tickets: newTicketKey([16]byte{}), errands: &errands{}}
+	return socketOps{repair: k, fds: k, windows: k, tickets: newTicketKey([16]byte{}, nil), errands: &errands{}}
 }
 
 func lentGroup(size int) (*socket, handoff.Conn) {
@@ -113,7 +109,7 @@ func TestEachSocketOfAGroupArrivesWithItsOwnCargo(t *testing.T) {
 	for i, s := range made.group() {
 		was := lent.group()[i]
 		ticket, err := ops.tickets.open(uint64(s.fd), s.ticket)
-		if s.id != was.id || s.flow != was.flow || s.owner != was.owner || !proto.Equal(s.cargo, was.cargo) || !ticket.GetAdopted() {
+		if s.id != was.id || s.flow != was.flow || s.owner != was.owner || !proto.Equal(s.cargo, was.cargo) || !ticket.adopted {
 			t.Errorf("%+v came as %+v: %v", was, s, err)
 		}
 	}
@@ -140,15 +136,6 @@ func TestAGroupIsDumpedAndRestoredWholeOrNotAtAll(t *testing.T) {
 		if _, err := new(groupKernel).ops().restore(c, 0, false); err == nil {
 			t.Errorf("it was restored, though the legs that are fenced are %v", legs)
 		}
-	}
-}
-
-func TestTheSnapshotOfAGroupOfOneHasNoFieldThatIsNew(t *testing.T) {
-	lent, _ := lentGroup(1)
-	var got wire.Frozen
-	err := proto.Unmarshal(new(groupKernel).ops().dump(lent, repair.DumpOptions{}).Snapshot, &got)
-	if want := (&wire.Frozen{Socket: got.Socket, Cargo: &workerlink.Cargo{State: []byte{1}}, User: "shop"}); err != nil || len(got.Socket) == 0 || !proto.Equal(&got, want) {
-		t.Error(&got, err)
 	}
 }
 

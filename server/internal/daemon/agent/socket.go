@@ -71,6 +71,7 @@ type socketOps struct {
 	tickets ticketKey
 	errands *errands
 	users   *users
+	old     *oldFleet
 }
 
 // close leaves a socket's timeouts suspended. Without a verdict it may stay frozen for long.

@@ -8,49 +8,75 @@ import (
 	"hash"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
 // maxTicket leaves the rest of a message to the cargo.
 const maxTicket = 2 << 20
 
-// A ticketKey seals the tickets that workers keep, because the agent acts on a
+// A ticket is what a worker keeps for the agent while it has a socket suspended. That of a socket which
+// it has yielded is empty. Any other is a flatMark, the snapshot if the socket is dormant, and a seal.
+type ticket struct {
+	adopted bool
+	dormant *repair.Snapshot
+}
+
+// A ticketKey seals tickets, because the agent acts on a
 // ticket's snapshot with its own privileges. It is a secret of the fleet,
 // which outlives an agent and which no worker knows.
-type ticketKey struct{ macs *sync.Pool }
-
-func newTicketKey(key [16]byte) ticketKey {
-	return ticketKey{&sync.Pool{New: func() any { return hmac.New(sha256.New, key[:]) }}}
+type ticketKey struct {
+	sealers *sync.Pool
+	old     *oldFleet
 }
 
-// issue returns a ticket for one socket. snapshot is empty unless it is dormant.
-func (k ticketKey) issue(cookie uint64, snapshot []byte) []byte {
-	const framing = 8
-	body := make([]byte, 0, framing+len(snapshot)+sha256.Size)
-	body, _ = proto.MarshalOptions{}.MarshalAppend(body, &wire.Ticket{Adopted: true, Socket: snapshot}) // it has no field that can fail
-	return append(body, k.seal(cookie, body)...)
+type sealer struct {
+	mac    hash.Hash
+	prefix []byte
 }
 
-// open reads a ticket. A socket that was yielded has an empty one.
-func (k ticketKey) open(cookie uint64, sealed []byte) (*wire.Ticket, error) {
-	ticket := &wire.Ticket{}
+func newTicketKey(key [16]byte, old *oldFleet) ticketKey {
+	return ticketKey{&sync.Pool{New: func() any { return &sealer{mac: hmac.New(sha256.New, key[:])} }}, old}
+}
+
+// issue returns the ticket for a socket that is to be adopted. dormant is nil unless it is so.
+func (k ticketKey) issue(cookie uint64, dormant *repair.Snapshot) (body []byte) {
+	if dormant != nil && dormant.Queued() > maxTicket/2 {
+		dormant = dormant.Brief()
+	}
+	switch {
+	case k.old.lasts():
+		body = nestedTicket(dormant)
+	case dormant == nil:
+		body = []byte{flatMark}
+	default:
+		body = dormant.Append(append(make([]byte, 0, usualSnapshot+dormant.Queued()+sha256.Size), flatMark))
+	}
+	return k.appendSeal(body, cookie, body)
+}
+
+func (k ticketKey) open(cookie uint64, sealed []byte) (ticket, error) {
 	if len(sealed) == 0 {
-		return ticket, nil
+		return ticket{}, nil
 	}
 	body := sealed[:max(len(sealed)-sha256.Size, 0)]
-	if !hmac.Equal(sealed[len(body):], k.seal(cookie, body)) {
-		return nil, errors.New("the ticket was not issued for this socket")
+	switch {
+	case len(body) == 0 || !hmac.Equal(sealed[len(body):], k.appendSeal(nil, cookie, body)):
+		return ticket{}, errors.New("the ticket was not issued for this socket")
+	case body[0] != flatMark:
+		return readNestedTicket(body)
+	case len(body) == 1:
+		return ticket{adopted: true}, nil
 	}
-	return ticket, proto.Unmarshal(body, ticket)
+	dormant := &repair.Snapshot{}
+	return ticket{true, dormant}, dormant.Decode(body[1:])
 }
 
-func (k ticketKey) seal(cookie uint64, body []byte) []byte {
-	mac := k.macs.Get().(hash.Hash)
-	defer k.macs.Put(mac)
-	mac.Reset()
-	mac.Write(binary.BigEndian.AppendUint64([]byte("relay ticket"), cookie))
-	mac.Write(body)
-	return mac.Sum(nil)
+func (k ticketKey) appendSeal(buf []byte, cookie uint64, body []byte) []byte {
+	s := k.sealers.Get().(*sealer)
+	defer k.sealers.Put(s)
+	s.prefix = binary.BigEndian.AppendUint64(append(s.prefix[:0], "relay ticket"...), cookie)
+	s.mac.Reset()
+	s.mac.Write(s.prefix)
+	s.mac.Write(body)
+	return s.mac.Sum(buf)
 }

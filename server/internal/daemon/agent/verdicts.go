@@ -152,7 +152,7 @@ func (l *loop) wakeAndResume(s settlement) {
 	s.socket.dumping.Lock()
 	defer s.socket.dumping.Unlock()
 	for _, m := range s.socket.group()[s.woken:] {
-		if err := l.ops.wake(m); errors.Is(err, errReshaped) || err != nil && m.dormant.GetEnded() {
+		if err := l.ops.wake(m); errors.Is(err, errReshaped) || err != nil && m.dormant != nil && m.dormant.Ended {
 			l.counters.add(dropUnwoken, 1)
 			l.log.Error("could not wake a socket, so ending it", "handoff", logID(s.Handoff), "flow", m.flow, "error", err)
 			l.discard(s.Handoff, m)

@@ -34,7 +34,7 @@ func (h *Host) Activate(fd int, snap *Snapshot) error {
 		h.reopen(snap)
 		now = s.info()
 	}
-	s.applyOptions(survivable(snap.Options, &now), true)
+	s.applyDeadly(snap.Options, &now)
 	if snap.Path.Bandwidth > 0 {
 		h.brakes.releaseLater(fd, brakeTime(snap.Path))
 	}
@@ -96,7 +96,7 @@ const outOfReach = 3 << 29
 
 // willRemain reports whether a socket is sure to be there for a forged segment, or for the peer's
 // answer to one. Either would otherwise draw a reset. In LAST_ACK the peer can end it at any moment.
-func willRemain(state State) bool { return state.movable() && state != State_LAST_ACK }
+func willRemain(state State) bool { return state.movable() && state != LastAck }
 
 // provokeACK makes the socket send an ACK, by handing it a byte that it must
 // refuse. The answer to an empty segment would be rate-limited.

@@ -29,11 +29,11 @@ const (
 // maxBrakes is small beside the quarter of its descriptors that an agent keeps from handoffs, since each brake takes one.
 func maxBrakes() int { return min(1024, workerlink.DescriptorLimit()/16) }
 
-func (o *Option) isBrake() bool {
-	return o.known().sockopt == soMaxPacingRate && brake.Is(binary.NativeEndian.Uint64(o.Value))
+func (o Option) isBrake() bool {
+	return o.is(soMaxPacingRate) && brake.Is(binary.NativeEndian.Uint64(o.Value))
 }
 
-func brakeTime(p *Path) time.Duration {
+func brakeTime(p Path) time.Duration {
 	return min(max(brakeRoundTrips*micros(p.RttMicros), minBrakeTime), maxBrakeTime)
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 )
 
 // content is what every stream repeats. Its length is prime, so no likely
@@ -177,9 +176,7 @@ func (c *conn) dumpWith(o DumpOptions) frozen {
 	if err != nil {
 		c.Fatalf("%v\n%s", err, c.fate())
 	}
-	wire, err := proto.Marshal(snap)
-	c.must(err)
-	c.must(proto.Unmarshal(wire, z.snap))
+	c.must(z.snap.Decode(snap.Append(nil)))
 	return z
 }
 

@@ -77,7 +77,7 @@ func TestPeekOffset(t *testing.T) {
 // The offset changes what the application reads, so a kernel without it must refuse the socket.
 func (c *conn) expectNoPeekOffset() {
 	z := c.dump()
-	z.snap.Options = append(z.snap.Options, &Option{Level: unix.SOL_SOCKET, Name: unix.SO_PEEK_OFF, Value: []byte{40, 0, 0, 0}})
+	z.snap.Options = append(z.snap.Options, Option{Level: unix.SOL_SOCKET, Name: unix.SO_PEEK_OFF, Value: []byte{40, 0, 0, 0}})
 	err := c.other.Enter(func() error { _, err := c.other.Restore(z.snap, 0); return err })
 	c.expect("the restore is refused", unsupported(err), true)
 }

@@ -24,5 +24,3 @@
 //
 // docs/design/tcp-state.md lists every piece of state and how it moves.
 package repair
-
-//go:generate protoc --go_out=paths=source_relative:. snapshot.proto

@@ -55,7 +55,7 @@ func (h *Host) Dump(fd int, o DumpOptions) (*Snapshot, error) {
 	if o.OrEnded && errors.Is(s.err, ErrClosed) {
 		return h.dumpEnded(fd)
 	}
-	snap := &Snapshot{Local: newEndpoint(local), Remote: newEndpoint(remote)}
+	snap := &Snapshot{Local: local, Remote: remote}
 	snap.Options = h.dumpOptions(s, domainOf(local.Addr()), o.Inherited)
 	if s.enterRepair(); s.err != nil {
 		return nil, s.err
@@ -135,8 +135,8 @@ func holdsOutOfOrder(i *info, mem memory) bool {
 	return mem.received > 0 && i.Rcv_ooopack > 0 && !i.state().peerClosed()
 }
 
-func (s *socket) dumpNegotiated(i *info) *Negotiated {
-	n := &Negotiated{
+func (s *socket) dumpNegotiated(i *info) Negotiated {
+	n := Negotiated{
 		Mss:        s.get(tcpMaxSeg), // in repair mode, the peer's limit
 		Sack:       i.Options&hasSACK != 0,
 		Timestamps: i.Options&hasTimestamps != 0,
@@ -146,9 +146,9 @@ func (s *socket) dumpNegotiated(i *info) *Negotiated {
 }
 
 // dumpReceiver leaves the receive queue selected, for dumpSender to change.
-func (s *socket) dumpReceiver(i *info, mem memory, win windows, unread uint32) *Receiver {
+func (s *socket) dumpReceiver(i *info, mem memory, win windows, unread uint32) Receiver {
 	next := s.queueEnd(receiveQueue)
-	r := &Receiver{
+	r := Receiver{
 		Seq:         next - count(i.state().peerClosed()),
 		Window:      win.receive,
 		WindowStart: win.receiveStart,
@@ -161,7 +161,7 @@ func (s *socket) dumpReceiver(i *info, mem memory, win windows, unread uint32) *
 	return r
 }
 
-func (s *socket) dumpSender(i *info, mem memory, win windows) *Sender {
+func (s *socket) dumpSender(i *info, mem memory, win windows) Sender {
 	// These two count sequence numbers, so a FIN is in them until it is
 	// acknowledged or sent.
 	queued, unsent := i.Notsent_bytes, i.Notsent_bytes
@@ -171,7 +171,7 @@ func (s *socket) dumpSender(i *info, mem memory, win windows) *Sender {
 	fin := count(i.state().writeClosed())
 	size := queued - min(queued, fin)
 	data, end := s.peekUnacknowledged(size)
-	return &Sender{
+	return Sender{
 		Seq:       end - fin - size,
 		Data:      data,
 		Flight:    min(queued-unsent, size),

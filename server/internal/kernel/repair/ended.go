@@ -37,8 +37,8 @@ func (h *Host) dumpEnded(fd int) (*Snapshot, error) {
 	}
 	s.enterRepair()
 	snap := &Snapshot{
-		Local: newEndpoint(local), Remote: newEndpoint(remote), Ended: true, TimeWait: holder == sockdiag.TimeWait,
-		Send: &Sender{Seq: s.queueEnd(sendQueue)}, Receive: &Receiver{Seq: s.queueEnd(receiveQueue)},
+		Local: local, Remote: remote, Ended: true, TimeWait: holder == sockdiag.TimeWait,
+		Send: Sender{Seq: s.queueEnd(sendQueue)}, Receive: Receiver{Seq: s.queueEnd(receiveQueue)},
 	}
 	return snap, s.err
 }

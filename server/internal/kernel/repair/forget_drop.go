@@ -7,6 +7,6 @@ package repair
 // Use it for nothing else, since a connection must then learn its path again. No gain was measured for this part alone. See
 // journal/decisions/hold-versus-drop.md.
 func (s *Snapshot) forget() {
-	s.Path = &Path{CongestionControl: s.Path.CongestionControl}
+	s.Path = Path{CongestionControl: s.Path.CongestionControl}
 	s.Send.Overdue = false
 }

@@ -10,7 +10,7 @@ import (
 // Inherited holds the options that a listener passes on to its sockets. Reading
 // some thirty options is half of a dump, and most sockets have just these.
 type Inherited struct {
-	ipv4, ipv6 []*Option
+	ipv4, ipv6 []Option
 
 	sendBuffer, receiveBuffer uint32
 	congestionControl         string
@@ -30,14 +30,14 @@ func (h *Host) ReadInherited(listener int) *Inherited {
 	return in
 }
 
-func (h *Host) dumpOptions(s *socket, domain int, in *Inherited) []*Option {
+func (h *Host) dumpOptions(s *socket, domain int, in *Inherited) []Option {
 	if in == nil {
 		return ownOptions(s.changedOptions(h.family(domain).defaults))
 	}
 	return in.options(domain)
 }
 
-func (in *Inherited) options(domain int) []*Option {
+func (in *Inherited) options(domain int) []Option {
 	if domain == unix.AF_INET {
 		return in.ipv4
 	}
@@ -58,8 +58,8 @@ func (in *Inherited) Equal(other *Inherited) bool {
 	return in != nil && other != nil && sameOptions(in.ipv4, other.ipv4) && sameOptions(in.ipv6, other.ipv6)
 }
 
-func sameOptions(a, b []*Option) bool {
-	return slices.EqualFunc(a, b, func(a, b *Option) bool {
+func sameOptions(a, b []Option) bool {
+	return slices.EqualFunc(a, b, func(a, b Option) bool {
 		return a.Level == b.Level && a.Name == b.Name && bytes.Equal(a.Value, b.Value)
 	})
 }

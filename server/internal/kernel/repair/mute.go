@@ -56,7 +56,7 @@ func (s *Snapshot) hasUnsent() bool {
 
 // WaitsShut reports whether the socket's window is shut while it is frozen or dormant. The caller must then answer its probes.
 func (s *Snapshot) WaitsShut() bool {
-	return !s.Ended && s.Send != nil && (s.Send.Window == 0 || s.Send.Flight == 0 && s.hasUnsent())
+	return !s.Ended && (s.Send.Window == 0 || s.Send.Flight == 0 && s.hasUnsent())
 }
 
 // waitingWindows are those of a frozen or dormant socket.

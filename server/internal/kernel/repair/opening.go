@@ -13,16 +13,16 @@ func Opened(o steering.Opening, now time.Duration, listener *Inherited) *Snapsho
 	const defaultMSS = 536 // RFC 9293
 	listener = cmp.Or(listener, &Inherited{sendBuffer: 16 << 10, receiveBuffer: 128 << 10, congestionControl: "cubic"})
 	return &Snapshot{
-		Local: newEndpoint(o.Flow.Service), Remote: newEndpoint(o.Flow.Client), State: State_ESTABLISHED,
-		Negotiated: &Negotiated{
+		Local: o.Flow.Service, Remote: o.Flow.Client, State: Established,
+		Negotiated: Negotiated{
 			Mss: max(uint32(cmp.Or(o.ClientMSS, defaultMSS)), minMSS), Sack: o.SACK, Timestamps: o.Timestamps,
 			SendScale: min(uint32(o.ClientScale), maxScale), ReceiveScale: uint32(o.Scale),
 		},
-		Send: &Sender{
+		Send: Sender{
 			Seq: o.Seq, Window: uint32(o.ClientWindow), MaxWindow: uint32(o.ClientWindow), WindowSeq: o.Ack - 1, Buffer: listener.sendBuffer,
 		},
-		Receive: &Receiver{Seq: o.Ack, Window: uint32(o.Window), WindowStart: o.Ack, Buffer: listener.receiveBuffer},
-		Path:    &Path{CongestionControl: listener.congestionControl},
+		Receive: Receiver{Seq: o.Ack, Window: uint32(o.Window), WindowStart: o.Ack, Buffer: listener.receiveBuffer},
+		Path:    Path{CongestionControl: listener.congestionControl},
 		Clock:   clockOf(o, now),
 		Options: listener.options(domainOf(o.Flow.Service.Addr())),
 	}

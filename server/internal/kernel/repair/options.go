@@ -98,28 +98,28 @@ func readDefaults(domain int) ([]optionDefault, error) {
 	return defaults, s.err
 }
 
-func (s *socket) changedOptions(defaults []optionDefault) []*Option {
+func (s *socket) changedOptions(defaults []optionDefault) []Option {
 	if s.err != nil {
 		return nil
 	}
-	var changed []*Option
+	var changed []Option
 	var buf [maxOptionSize]byte
 	for _, d := range defaults {
 		value := s.read(d.sockopt, buf[:len(d.value)])
 		if unsupported(s.err) { // a dual-stack socket may lack an option of IPv4's
 			s.err = nil
 		} else if s.err == nil && !bytes.Equal(value, d.value) {
-			changed = append(changed, &Option{Level: int32(d.level), Name: int32(d.name), Value: bytes.Clone(value)})
+			changed = append(changed, Option{Level: uint8(d.level), Name: uint8(d.name), Value: bytes.Clone(value)})
 		}
 	}
 	return changed
 }
 
-// applyOptions sets either the deadly options or the others.
-func (s *socket) applyOptions(options []*Option, deadly bool) {
+// applyOptions sets all but the deadly ones.
+func (s *socket) applyOptions(options []Option) {
 	for _, o := range options {
 		switch known := o.known(); {
-		case known.deadly != deadly:
+		case known.deadly:
 		case known.tunes:
 			s.tryWrite(known.sockopt, o.Value)
 		default:
@@ -128,20 +128,24 @@ func (s *socket) applyOptions(options []*Option, deadly bool) {
 	}
 }
 
-// An optionKey is a level, a name and a size.
-type optionKey [3]int
-
-var knownOptions = func() map[optionKey]*socketOption {
-	known := map[optionKey]*socketOption{}
+// optionsNamed has the few options of each name, which differ in their levels.
+var optionsNamed = func() (named [256][]*socketOption) {
 	for i, o := range socketOptions {
-		known[optionKey{o.level, o.name, o.size}] = &socketOptions[i]
+		named[o.name] = append(named[o.name], &socketOptions[i])
 	}
-	return known
+	return named
 }()
 
 // known returns nil unless o is one of socketOptions.
-func (o *Option) known() *socketOption {
-	return knownOptions[optionKey{int(o.GetLevel()), int(o.GetName()), len(o.GetValue())}]
+func (o Option) known() *socketOption {
+	for _, known := range optionsNamed[o.Name] {
+		if known.level == int(o.Level) && known.size == len(o.Value) {
+			return known
+		}
+	}
+	return nil
 }
 
-func (o *Option) unknown() bool { return o.known() == nil }
+func (o Option) is(s sockopt) bool { return int(o.Level) == s.level && int(o.Name) == s.name }
+
+func (o Option) unknown() bool { return o.known() == nil }

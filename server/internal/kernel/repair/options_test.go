@@ -75,8 +75,8 @@ func TestTuningIsBestEffort(t *testing.T) {
 		z := c.dump()
 		algorithm := z.snap.Path.CongestionControl
 		z.snap.Path.CongestionControl, z.snap.Path.CongestionWindow = "unheard-of", minPrimedWindow
-		for _, name := range []int32{unix.TCP_THIN_LINEAR_TIMEOUTS, 44, 45, 46} {
-			z.snap.Options = append(z.snap.Options, &Option{Level: unix.SOL_TCP, Name: name, Value: []byte{0xff, 0xff, 0xff, 0x7f}})
+		for _, name := range []uint8{unix.TCP_THIN_LINEAR_TIMEOUTS, 44, 45, 46} {
+			z.snap.Options = append(z.snap.Options, Option{Level: unix.SOL_TCP, Name: name, Value: []byte{0xff, 0xff, 0xff, 0x7f}})
 		}
 		z.commit()
 		c.expect("the algorithm", c.server.socket().getString(tcpCongestion), algorithm)

@@ -12,8 +12,8 @@ import (
 const noThreshold = math.MaxInt32
 
 // dumpPath reads what the sender has learnt about the network.
-func (s *socket) dumpPath(i *info) *Path {
-	p := &Path{
+func (s *socket) dumpPath(i *info) Path {
+	p := Path{
 		RttMicros:         min(i.Rtt, uint32(maxRTT.Microseconds())),
 		CongestionControl: s.getString(tcpCongestion),
 		Mtu:               min(i.Pmtu, math.MaxUint16),
@@ -27,7 +27,7 @@ func (s *socket) dumpPath(i *info) *Path {
 	// A sender that is recovering from a loss will come out at its threshold.
 	p.PastSlowStart = i.Snd_cwnd >= i.Snd_ssthresh || i.Ca_state != 0 && i.Snd_ssthresh < noThreshold
 	if bulk := i.Notsent_bytes > 0 || i.Unacked >= minPrimedWindow; bulk && p.CongestionControl == "bbr" {
-		s.dumpBBR(p, i)
+		s.dumpBBR(&p, i)
 	}
 	return p
 }

@@ -165,12 +165,12 @@ func TestOverdueLastFINIsNotResent(t *testing.T) {
 	inEachFamily(t, func(f *fleet) {
 		c := f.dial()
 		c.exchange(2000)
-		c.peerCloses(State_CLOSE_WAIT)
+		c.peerCloses(CloseWait)
 		c.hold()
 		c.server.closeWrite()
 		c.client.reaches(unix.BPF_TCP_CLOSE)
 		z := c.dump()
-		c.expect("state", z.snap.State, State_LAST_ACK)
+		c.expect("state", z.snap.State, LastAck)
 		c.collect(c.clientNode)
 		c.with(func() { c.held = c.held[len(c.held)-1:] }) // one ACK, even if the source repeated its FIN
 		z.snap.Send.Overdue = true
@@ -193,7 +193,7 @@ func TestNothingIsForgedForASocketThatIsAboutToEnd(t *testing.T) {
 		for _, commit := range []bool{true, false} {
 			c := f.dial()
 			c.exchange(2000)
-			c.peerCloses(State_CLOSE_WAIT)
+			c.peerCloses(CloseWait)
 			c.filter(loseDownward)
 			c.server.write(100)
 			c.eventually("a flight", func() bool { return c.server.info().Notsent_bytes == 0 })

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 )
 
@@ -75,24 +74,26 @@ func (i *info) endangeredBy(timeout uint32) bool {
 	return i.unanswered() && i.state().movable() && (timeout != 0 || i.Retransmits > 0 && millis(i.Last_ack_recv) >= leastRetries)
 }
 
-// survivable returns options with a user timeout, if only of zero. It stays suspended if a dormant socket's retransmissions or probes may have used it up.
-func survivable(options []*Option, i *info) []*Option {
+// applyDeadly sets the deadly options, with a user timeout, if only of zero. That stays suspended if a dormant socket's retransmissions or probes may have used it up.
+func (s *socket) applyDeadly(options []Option, i *info) {
 	var timeout uint32
-	options = slices.Clone(options)
-	if at := slices.IndexFunc(options, func(o *Option) bool { return o.known().sockopt == tcpUserTimeout }); at >= 0 {
-		timeout = binary.NativeEndian.Uint32(options[at].Value)
-		options = slices.Delete(options, at, at+1)
+	for _, o := range options {
+		if o.is(tcpUserTimeout) {
+			timeout = binary.NativeEndian.Uint32(o.Value)
+		} else if known := o.known(); known.deadly {
+			s.write(known.sockopt, o.Value)
+		}
 	}
 	if i.endangeredBy(timeout) {
 		timeout = suspended(timeout, i.Options&hasMicroseconds != 0)
 	}
-	return append(options, &Option{Level: int32(tcpUserTimeout.level), Name: int32(tcpUserTimeout.name), Value: bytesOf(&timeout)})
+	s.set(tcpUserTimeout, timeout)
 }
 
 // ownOptions takes out of options what this package has set.
-func ownOptions(options []*Option) (own []*Option) {
+func ownOptions(options []Option) (own []Option) {
 	for _, o := range options {
-		if o.known().sockopt == tcpUserTimeout {
+		if o.is(tcpUserTimeout) {
 			timeout := unsuspended(binary.NativeEndian.Uint32(o.Value))
 			if o.Value = bytesOf(&timeout); timeout == 0 {
 				continue
@@ -142,7 +143,7 @@ func (s *socket) outline(i *info) *Snapshot {
 	return &Snapshot{
 		State:      i.state(),
 		Negotiated: s.dumpNegotiated(i),
-		Receive:    &Receiver{Seq: s.queueEnd(receiveQueue) - count(i.state().peerClosed()), Window: win.receive, WindowStart: win.receiveStart},
+		Receive:    Receiver{Seq: s.queueEnd(receiveQueue) - count(i.state().peerClosed()), Window: win.receive, WindowStart: win.receiveStart},
 		Send:       s.dumpSender(i, s.memory(), win),
 	}
 }

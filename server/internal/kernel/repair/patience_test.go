@@ -76,7 +76,7 @@ func TestAThawedSocketIsEndangeredUntilItsClientAnswers(t *testing.T) {
 	c.expect("danger", Endangered(c.server.fd), true)
 	c.filter(nil)
 	c.eventually("its answer", func() bool { return !Endangered(c.server.fd) })
-	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
+	c.expect("its state", c.server.info().state(), Established)
 }
 
 // A dormant socket retransmits too, so its user timeout may be used up before it is set.
@@ -97,10 +97,10 @@ func TestAnActivatedSocketOutlivesATimerThatBeatsItsClientsAnswer(t *testing.T) 
 	z.activate()
 	before := c.server.info().Retransmits
 	c.eventually("the next", func() bool { return c.server.info().Retransmits > before || !Endangered(c.server.fd) })
-	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
+	c.expect("its state", c.server.info().state(), Established)
 	c.filter(nil)
 	c.eventually("its answer", func() bool { return !Endangered(c.server.fd) })
-	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
+	c.expect("its state", c.server.info().state(), Established)
 	Unsuspend(c.server.fd)
 	c.expect("the user timeout", c.server.socket().get(tcpUserTimeout), uint32(1))
 }
@@ -134,8 +134,8 @@ func TestASocketThatWasProbingOutlivesATimerThatBeatsItsClientsAnswer(t *testing
 				Unsuspend(c.server.fd)
 			}
 			before := c.server.info().Probes
-			c.eventually("the next", func() bool { i := c.server.info(); return i.Probes != before || i.state() != State_ESTABLISHED })
-			if state := c.server.info().state(); state != State_ESTABLISHED {
+			c.eventually("the next", func() bool { i := c.server.info(); return i.Probes != before || i.state() != Established })
+			if state := c.server.info().state(); state != Established {
 				t.Fatalf("its state is %v", state)
 			}
 			c.filter(nil)
@@ -172,7 +172,7 @@ func TestASuspendedTimeoutIsLongInMicrosecondsToo(t *testing.T) {
 	c.filter(loseDownward)
 	c.server.write(1000)
 	c.must(Suspend(s.fd))
-	c.eventually("three timeouts, or the end", func() bool { i := s.info(); return i.Retransmits >= 3 || i.state() != State_ESTABLISHED })
+	c.eventually("three timeouts, or the end", func() bool { i := s.info(); return i.Retransmits >= 3 || i.state() != Established })
 	c.move()
 	c.expect("the user timeout after a move", c.server.socket().get(tcpUserTimeout), uint32(0))
 	c.must(s.err)
@@ -192,7 +192,7 @@ func TestASocketThatCountsMicrosecondsOutlivesAStall(t *testing.T) {
 
 	c.filter(loseDownward)
 	c.server.write(1000)
-	c.eventually("two timeouts, or the end", func() bool { i := s.info(); return i.Retransmits >= 2 || i.state() != State_ESTABLISHED })
+	c.eventually("two timeouts, or the end", func() bool { i := s.info(); return i.Retransmits >= 2 || i.state() != Established })
 	c.move()
 	c.finish()
 }

@@ -41,7 +41,7 @@ func inEachPeer(t *testing.T, test func(*conn)) {
 				c := f.dial(peer.prepare)
 				c.exchange(2000)
 				z := c.dump()
-				c.expect("the connection shows "+peer.name, peer.shows(z.snap.Negotiated, c.server.info()), true)
+				c.expect("the connection shows "+peer.name, peer.shows(&z.snap.Negotiated, c.server.info()), true)
 				z.abort()
 				test(c)
 				c.finish()
@@ -111,7 +111,7 @@ func TestCubicStaysOutOfSlowStart(t *testing.T) {
 	inEachPeer(t, func(c *conn) {
 		for _, window := range []uint32{2 * hystartACKs, 700} {
 			z := c.dump()
-			z.snap.Path = &Path{
+			z.snap.Path = Path{
 				RttMicros: 30e6, MinRttMicros: 20e6, CongestionWindow: window, CongestionControl: "cubic", PastSlowStart: true,
 			}
 			z.restore()
@@ -128,6 +128,6 @@ func TestCubicStaysOutOfSlowStart(t *testing.T) {
 // forgetPath drops an invented round trip, which would pace the test to a crawl.
 func (c *conn) forgetPath() {
 	z := c.dump()
-	z.snap.Path = &Path{CongestionControl: "cubic"}
+	z.snap.Path = Path{CongestionControl: "cubic"}
 	z.commit()
 }

@@ -75,6 +75,6 @@ func TestADormantSocketOutlastsTheRetriesOfItsHost(t *testing.T) {
 	c.dump().restore()
 	f.sysctl(c.on.node, "tcp_retries2", "1")
 	c.unfence(c.on)
-	c.eventually("three timeouts, or the end", func() bool { i := c.server.info(); return i.Retransmits >= 3 || i.state() != State_ESTABLISHED })
-	c.expect("its state", c.server.info().state(), State_ESTABLISHED)
+	c.eventually("three timeouts, or the end", func() bool { i := c.server.info(); return i.Retransmits >= 3 || i.state() != Established })
+	c.expect("its state", c.server.info().state(), Established)
 }

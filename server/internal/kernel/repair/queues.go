@@ -12,18 +12,18 @@ import (
 func (r *restorer) fillQueues() {
 	r.fillReceiveQueue()
 	state := r.snap.State
-	if state == State_CLOSE_WAIT || state == State_LAST_ACK {
+	if state == CloseWait || state == LastAck {
 		r.receiveFIN()
 	}
 	r.fillFlight()
 	r.fillUnsent()
-	if state == State_CLOSING {
+	if state == Closing {
 		r.receiveFIN()
 	}
-	if state == State_FIN_WAIT2 {
+	if state == FinWait2 {
 		r.inject(r.fromPeer(r.snap.Receive.Seq, r.snap.Send.Seq+1))
 	}
-	if state != State_ESTABLISHED {
+	if state != Established {
 		r.await("state "+state.String(), func() bool { i := r.info(); return i.state() == state })
 	}
 }

@@ -48,7 +48,7 @@ func TestClientClosesDuringTheFreeze(t *testing.T) {
 		z.client.closeWrite()
 		z.awaitHeld()
 		resume(z)
-		z.server.reaches(State_CLOSE_WAIT)
+		z.server.reaches(CloseWait)
 		z.finish()
 	})
 }

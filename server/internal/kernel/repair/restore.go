@@ -119,7 +119,7 @@ func (r *restorer) settle() {
 	r.set(soBufLock, 0)                 // forcing a size turns autotuning off
 	r.applyBrake(r.snap.Path.Bandwidth) // a limit of the application's own replaces it
 	// Setting some options pushes, so the send window opens after them.
-	r.applyOptions(r.snap.Options, false)
+	r.applyOptions(r.snap.Options)
 	if r.snap.hasUnsent() && !r.snap.WaitsShut() {
 		r.mute(r.local.Addr())
 	}

@@ -1,53 +1,121 @@
 package repair
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"net/netip"
-	"slices"
 	"time"
 )
 
-// ErrMalformed marks a snapshot that no socket could have produced.
-var ErrMalformed = errors.New("malformed snapshot")
+// A Snapshot is what the kernel knows about one TCP connection.
+type Snapshot struct {
+	Local, Remote netip.AddrPort // never IPv4-mapped
+	State         State
+	Negotiated    Negotiated
+	Send          Sender
+	Receive       Receiver
+	Path          Path
+	// Clock is the timestamp clock. It counts microseconds if odd, milliseconds if even.
+	Clock uint32
+	// Options are the socket options that differ from a new socket's. Snapshots may share them.
+	Options []Option
+	// Ended says that the connection has. Only the addresses and the two sequence numbers are then given.
+	Ended    bool
+	TimeWait bool // and it has left a TIME_WAIT
+}
 
+// Negotiated is what the handshake settled.
+type Negotiated struct {
+	Mss                     uint32 // the peer's limit
+	SendScale, ReceiveScale uint32
+	Sack, Timestamps        bool
+}
+
+// A Sender is the half of a connection that sends.
+type Sender struct {
+	Seq               uint32 // of Data's first byte, or of our FIN if there is only that
+	Data              []byte // written and not acknowledged
+	Flight            uint32 // how much of Data has been sent
+	FinSent           bool
+	Overdue           bool // some of the flight seems lost
+	Window, MaxWindow uint32
+	WindowSeq         uint32 // of the segment that announced Window
+	Buffer            uint32
+}
+
+// A Receiver is the half that receives.
+type Receiver struct {
+	Seq         uint32 // just past Data: of the next byte, or of the peer's FIN
+	Data        []byte // acknowledged and not read
+	Urgent      *Urgent
+	AckOwed     bool // the peer may not have heard about all of Data
+	Window      uint32
+	WindowStart uint32 // the acknowledgement that went with Window
+	WindowClamp uint32
+	Buffer      uint32
+}
+
+// Urgent is an out-of-band byte that has not been read.
+type Urgent struct {
+	Offset uint32 // how much of the receiver's data precedes it
+	Value  uint32
+}
+
+// A Path is what the sender has learnt about the network. Zero means nothing.
+type Path struct {
+	RttMicros, MinRttMicros uint32
+	CongestionWindow        uint32 // in segments
+	CongestionControl       string
+	Mtu                     uint32
+	PastSlowStart           bool
+	Bandwidth               uint64 // BBR's estimate for a bulk flow, in bytes a second
+}
+
+// An Option is a socket option, with its Value as getsockopt gave it.
+type Option struct {
+	Level, Name uint8
+	Value       []byte
+}
+
+// State is a socket's, numbered as in Linux.
+type State uint8
+
+// The states that can move.
 const (
-	maxScale            = 14 // RFC 7323
-	maxWindow           = 1 << 30
-	maxQueue            = 1 << 29
-	maxRTT              = 2 * time.Minute
-	maxCongestionWindow = 1 << 14 // bounds the work of priming
-	minMSS              = 48      // Linux's floor for tcp_min_snd_mss
+	Established State = 1
+	FinWait1    State = 4
+	FinWait2    State = 5
+	CloseWait   State = 8
+	LastAck     State = 9
+	Closing     State = 11
 )
 
-// Ends returns the connection's addresses. They are invalid if s is malformed.
-func (s *Snapshot) Ends() (local, remote netip.AddrPort) {
-	return s.GetLocal().addrPort(), s.GetRemote().addrPort()
+var stateNames = [...]string{
+	Established: "ESTABLISHED", FinWait1: "FIN_WAIT1", FinWait2: "FIN_WAIT2", CloseWait: "CLOSE_WAIT", LastAck: "LAST_ACK", Closing: "CLOSING",
 }
 
-func newEndpoint(a netip.AddrPort) *Endpoint {
-	return &Endpoint{Addr: a.Addr().AsSlice(), Port: uint32(a.Port())}
+func (s State) movable() bool { return int(s) < len(stateNames) && stateNames[s] != "" }
+
+func (s State) String() string {
+	if s.movable() {
+		return stateNames[s]
+	}
+	return fmt.Sprint(uint8(s))
 }
 
-func (e *Endpoint) addrPort() netip.AddrPort {
-	addr, _ := netip.AddrFromSlice(e.GetAddr())
-	return netip.AddrPortFrom(addr, uint16(e.GetPort()))
-}
+// Ends returns the connection's addresses.
+func (s *Snapshot) Ends() (local, remote netip.AddrPort) { return s.Local, s.Remote }
 
-func (s State) movable() bool {
-	_, known := State_name[int32(s)]
-	return known && s != State_UNSPECIFIED
-}
+// Queued is how many bytes its two queues hold.
+func (s *Snapshot) Queued() int { return len(s.Send.Data) + len(s.Receive.Data) }
 
 // writeClosed reports whether our FIN is queued, sent or acknowledged.
 func (s State) writeClosed() bool {
-	return s == State_FIN_WAIT1 || s == State_FIN_WAIT2 || s == State_LAST_ACK || s == State_CLOSING
+	return s == FinWait1 || s == FinWait2 || s == LastAck || s == Closing
 }
 
 // peerClosed reports whether the peer's FIN has arrived.
 func (s State) peerClosed() bool {
-	return s == State_CLOSE_WAIT || s == State_LAST_ACK || s == State_CLOSING
+	return s == CloseWait || s == LastAck || s == Closing
 }
 
 // receiveNext is the next sequence number expected. A FIN takes one.
@@ -58,65 +126,6 @@ func count(b bool) uint32 {
 		return 1
 	}
 	return 0
-}
-
-func (s *Snapshot) validate() error {
-	switch {
-	case s.GetSend() == nil || s.Receive == nil || !s.Ended && (s.Negotiated == nil || s.Path == nil):
-		return fmt.Errorf("%w: a part is missing", ErrMalformed)
-	case !s.Local.valid() || !s.Remote.valid() || len(s.Local.Addr) != len(s.Remote.Addr):
-		return fmt.Errorf("%w: impossible addresses", ErrMalformed)
-	case s.Ended:
-		return nil
-	}
-	for _, part := range []struct {
-		name  string
-		valid bool
-	}{
-		{"state", s.State.movable()},
-		{"negotiated options", s.Negotiated.valid()},
-		{"send state", s.Send.valid() && s.Send.fits(s.State)},
-		{"receive state", s.Receive.valid()},
-		{"path", s.Path.valid()},
-		{"socket options", len(s.Options) <= len(socketOptions) && !slices.ContainsFunc(s.Options, (*Option).unknown)},
-	} {
-		if !part.valid {
-			return fmt.Errorf("%w: impossible %s", ErrMalformed, part.name)
-		}
-	}
-	return nil
-}
-
-func (e *Endpoint) valid() bool {
-	addr := e.addrPort().Addr()
-	return (addr.IsGlobalUnicast() || addr.IsLoopback() || addr.Is4() && addr.IsLinkLocalUnicast()) &&
-		!addr.Is4In6() && e.Port > 0 && e.Port <= math.MaxUint16
-}
-
-func (n *Negotiated) valid() bool {
-	return n.Mss > 0 && n.Mss <= math.MaxUint16 && n.SendScale <= maxScale && n.ReceiveScale <= maxScale
-}
-
-func (s *Sender) valid() bool {
-	return len(s.Data) <= maxQueue && int(s.Flight) <= len(s.Data) &&
-		s.Window <= s.MaxWindow && s.MaxWindow <= maxWindow && s.Buffer <= math.MaxInt32
-}
-
-func (s *Sender) fits(state State) bool {
-	if state == State_FIN_WAIT2 {
-		return s.FinSent && len(s.Data) == 0
-	}
-	return !s.FinSent || state.writeClosed() && int(s.Flight) == len(s.Data)
-}
-
-func (r *Receiver) valid() bool {
-	return len(r.Data) <= maxQueue && r.Window <= maxWindow && r.WindowClamp <= math.MaxInt32 && r.Buffer <= math.MaxInt32 &&
-		int(r.Urgent.GetOffset()) <= len(r.Data) && r.Urgent.GetValue() <= math.MaxUint8
-}
-
-func (p *Path) valid() bool {
-	return micros(max(p.RttMicros, p.MinRttMicros)) <= maxRTT && p.CongestionWindow <= maxCongestionWindow &&
-		p.CongestionControl != "" && p.Mtu <= math.MaxUint16
 }
 
 func micros(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }

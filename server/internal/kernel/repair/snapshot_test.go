@@ -7,22 +7,21 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 )
 
 func sampleSnapshot() *Snapshot {
 	return &Snapshot{
-		Local:      newEndpoint(netip.AddrPortFrom(ipv4.vip, servicePort)),
-		Remote:     newEndpoint(netip.AddrPortFrom(ipv4.client, 4000)),
-		State:      State_ESTABLISHED,
-		Negotiated: &Negotiated{Mss: 1460, SendScale: 7, ReceiveScale: 7, Sack: true, Timestamps: true},
-		Send:       &Sender{Seq: 1<<32 - 3, Data: []byte("sent, unsent"), Flight: 5, Overdue: true, Window: 9000, MaxWindow: 9000, Buffer: 1 << 17},
-		Receive: &Receiver{
+		Local:      netip.AddrPortFrom(ipv4.vip, servicePort),
+		Remote:     netip.AddrPortFrom(ipv4.client, 4000),
+		State:      Established,
+		Negotiated: Negotiated{Mss: 1460, SendScale: 7, ReceiveScale: 7, Sack: true, Timestamps: true},
+		Send:       Sender{Seq: 1<<32 - 3, Data: []byte("sent, unsent"), Flight: 5, Overdue: true, Window: 9000, MaxWindow: 9000, Buffer: 1 << 17},
+		Receive: Receiver{
 			Seq: 2, Data: []byte("unread"), Urgent: &Urgent{Offset: 2, Value: '!'}, AckOwed: true,
 			Window: 9000, WindowStart: 2, WindowClamp: 1 << 16, Buffer: 1 << 17,
 		},
-		Path:    &Path{RttMicros: 50_000, MinRttMicros: 40_000, CongestionWindow: 20, CongestionControl: "cubic", Mtu: 1400},
-		Options: []*Option{{Level: unix.SOL_TCP, Name: unix.TCP_NODELAY, Value: []byte{1, 0, 0, 0}}},
+		Path:    Path{RttMicros: 50_000, MinRttMicros: 40_000, CongestionWindow: 20, CongestionControl: "cubic", Mtu: 1400},
+		Options: []Option{{Level: unix.SOL_TCP, Name: unix.TCP_NODELAY, Value: []byte{1, 0, 0, 0}}},
 	}
 }
 
@@ -31,19 +30,19 @@ func TestMalformedSnapshots(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, spoil := range map[string]func(*Snapshot){
-		"empty":                 func(s *Snapshot) { s.Reset() },
-		"no sender":             func(s *Snapshot) { s.Send = nil },
-		"no address":            func(s *Snapshot) { s.Local = nil },
-		"mixed families":        func(s *Snapshot) { s.Remote.Addr = ipv6.client.AsSlice() },
-		"multicast peer":        func(s *Snapshot) { s.Remote.Addr = []byte{224, 0, 0, 1} },
-		"port out of range":     func(s *Snapshot) { s.Local.Port = 1<<16 + servicePort },
+		"empty":                 func(s *Snapshot) { *s = Snapshot{} },
+		"no path":               func(s *Snapshot) { s.Path = Path{} },
+		"no address":            func(s *Snapshot) { s.Local = netip.AddrPort{} },
+		"mixed families":        func(s *Snapshot) { s.Remote = netip.AddrPortFrom(ipv6.client, 4000) },
+		"multicast peer":        func(s *Snapshot) { s.Remote = netip.MustParseAddrPort("224.0.0.1:4000") },
+		"no port":               func(s *Snapshot) { s.Local = netip.AddrPortFrom(ipv4.vip, 0) },
 		"listening":             func(s *Snapshot) { s.State = unix.BPF_TCP_LISTEN },
 		"no MSS":                func(s *Snapshot) { s.Negotiated.Mss = 0 },
 		"scale too large":       func(s *Snapshot) { s.Negotiated.SendScale = 15 },
 		"flight beyond data":    func(s *Snapshot) { s.Send.Flight = 13 },
 		"FIN while established": func(s *Snapshot) { s.Send.Flight, s.Send.FinSent = 12, true },
-		"FIN before data":       func(s *Snapshot) { s.State, s.Send.FinSent = State_FIN_WAIT1, true },
-		"data in FIN_WAIT2":     func(s *Snapshot) { s.State, s.Send.Flight, s.Send.FinSent = State_FIN_WAIT2, 12, true },
+		"FIN before data":       func(s *Snapshot) { s.State, s.Send.FinSent = FinWait1, true },
+		"data in FIN_WAIT2":     func(s *Snapshot) { s.State, s.Send.Flight, s.Send.FinSent = FinWait2, 12, true },
 		"urgent beyond data":    func(s *Snapshot) { s.Receive.Urgent.Offset = 7 },
 		"huge window":           func(s *Snapshot) { s.Path.CongestionWindow = 1 << 30 },
 		"unlisted option":       func(s *Snapshot) { s.Options[0].Name = unix.TCP_REPAIR },
@@ -63,19 +62,20 @@ func TestMalformedSnapshots(t *testing.T) {
 
 // Whatever the bytes, Restore fails cleanly or makes the socket that they describe.
 func FuzzRestore(f *testing.F) {
-	for state := range State_name {
+	for state := range stateNames {
 		s := sampleSnapshot()
-		if s.State = State(state); s.State == State_FIN_WAIT2 {
+		if s.State = State(state); s.State == FinWait2 {
 			s.Send.Data, s.Send.Flight, s.Send.FinSent = nil, 0, true
 		}
-		wire, _ := proto.Marshal(s)
-		f.Add(wire)
+		if s.State.movable() {
+			f.Add(s.Append(nil))
+		}
 	}
 	fleet := newFleet(f, ipv4)
 	fleet.fence(fleet.target)
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		var s Snapshot
-		if proto.Unmarshal(wire, &s) != nil {
+		if s.Decode(wire) != nil {
 			return
 		}
 		if err := fleet.target.Enter(func() error { return checkRestore(fleet.target.Host, &s) }); err != nil {

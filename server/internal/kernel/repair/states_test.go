@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"fmt"
 	"hash/crc32"
 	"testing"
 
@@ -46,32 +47,32 @@ var situations = []struct {
 	reach func(*conn)
 	shows func(*Snapshot) bool
 }{
-	{"idle", State_ESTABLISHED, func(*conn) {},
+	{"idle", Established, func(*conn) {},
 		func(s *Snapshot) bool { return len(s.Send.Data)+len(s.Receive.Data) == 0 }},
-	{"unread data", State_ESTABLISHED, func(c *conn) { c.leaveUnread(30_000) },
+	{"unread data", Established, func(c *conn) { c.leaveUnread(30_000) },
 		func(s *Snapshot) bool { return len(s.Receive.Data) == 30_000 }},
-	{"flight lost", State_ESTABLISHED, func(c *conn) { c.filter(loseDownward); c.server.write(5000) },
+	{"flight lost", Established, func(c *conn) { c.filter(loseDownward); c.server.write(5000) },
 		func(s *Snapshot) bool { return s.Send.Flight > 0 }},
-	{"ACKs lost", State_ESTABLISHED, func(c *conn) {
+	{"ACKs lost", Established, func(c *conn) {
 		c.filter(loseUpward)
 		c.server.write(1000)
 		c.client.catchUp(c.server)
 	}, func(s *Snapshot) bool { return s.Send.Flight == 1000 }},
-	{"flight with a hole", State_ESTABLISHED, func(c *conn) {
+	{"flight with a hole", Established, func(c *conn) {
 		c.filter(loseSegmentAt(c.server.wrote))
 		c.server.write(6000)
 		c.eventually("a SACK", func() bool { return c.server.info().Sacked > 0 })
 	}, func(s *Snapshot) bool { return s.Send.Overdue && len(s.Send.Data) == 6000 }},
-	{"corked", State_ESTABLISHED, func(c *conn) {
+	{"corked", Established, func(c *conn) {
 		c.server.set(unix.SOL_TCP, unix.TCP_CORK, 1)
 		c.freeze()
 		c.server.write(100)
 	}, func(s *Snapshot) bool { return s.Send.Flight == 0 && len(s.Send.Data) == 100 }},
-	{"peer's window zero", State_ESTABLISHED, func(c *conn) { c.stuff(c.server) },
+	{"peer's window zero", Established, func(c *conn) { c.stuff(c.server) },
 		func(s *Snapshot) bool { return s.Send.Window == 0 && len(s.Send.Data) > 0 }},
-	{"our window zero", State_ESTABLISHED, func(c *conn) { c.stuff(c.client) },
+	{"our window zero", Established, func(c *conn) { c.stuff(c.client) },
 		func(s *Snapshot) bool { return s.Receive.Window == 0 && len(s.Receive.Data) > 0 }},
-	{"megabytes both ways", State_ESTABLISHED, func(c *conn) {
+	{"megabytes both ways", Established, func(c *conn) {
 		c.server.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 8<<20)
 		c.server.set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 8<<20)
 		c.server.set(unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, 8<<20)
@@ -82,47 +83,47 @@ var situations = []struct {
 		c.sysctl(c.other.node, "tcp_notsent_lowat", "16384")
 	}, func(s *Snapshot) bool { return len(s.Send.Data) > 4<<20 && len(s.Receive.Data) == 4<<20 }},
 
-	{"CLOSE_WAIT", State_CLOSE_WAIT, func(c *conn) { c.leaveUnread(3000); c.peerCloses(State_CLOSE_WAIT) },
+	{"CLOSE_WAIT", CloseWait, func(c *conn) { c.leaveUnread(3000); c.peerCloses(CloseWait) },
 		func(s *Snapshot) bool { return len(s.Receive.Data) == 3000 }},
-	{"CLOSE_WAIT, EOF read", State_CLOSE_WAIT, func(c *conn) { c.peerCloses(State_CLOSE_WAIT); c.server.drain() },
+	{"CLOSE_WAIT, EOF read", CloseWait, func(c *conn) { c.peerCloses(CloseWait); c.server.drain() },
 		func(s *Snapshot) bool { return len(s.Receive.Data) == 0 }},
-	{"CLOSE_WAIT, peer's window zero", State_CLOSE_WAIT, func(c *conn) { c.stuff(c.server); c.peerCloses(State_CLOSE_WAIT) },
+	{"CLOSE_WAIT, peer's window zero", CloseWait, func(c *conn) { c.stuff(c.server); c.peerCloses(CloseWait) },
 		func(s *Snapshot) bool { return s.Send.Window == 0 }},
-	{"FIN_WAIT1, FIN alone", State_FIN_WAIT1, func(c *conn) { c.filter(loseDownward); c.server.closeWrite() }, finSent},
-	{"FIN_WAIT1, FIN behind a flight", State_FIN_WAIT1, func(c *conn) {
+	{"FIN_WAIT1, FIN alone", FinWait1, func(c *conn) { c.filter(loseDownward); c.server.closeWrite() }, finSent},
+	{"FIN_WAIT1, FIN behind a flight", FinWait1, func(c *conn) {
 		c.filter(loseUpward)
 		c.server.write(1000)
 		c.server.closeWrite()
-		c.client.reaches(State_CLOSE_WAIT)
+		c.client.reaches(CloseWait)
 	}, func(s *Snapshot) bool { return s.Send.FinSent && s.Send.Flight == 1000 }},
-	{"FIN_WAIT1, FIN fenced", State_FIN_WAIT1, func(c *conn) { c.freeze(); c.server.closeWrite() },
+	{"FIN_WAIT1, FIN fenced", FinWait1, func(c *conn) { c.freeze(); c.server.closeWrite() },
 		func(s *Snapshot) bool { return !s.Send.FinSent && len(s.Send.Data) == 0 }},
-	{"FIN_WAIT1, FIN unsent", State_FIN_WAIT1, func(c *conn) { c.stuff(c.server); c.server.closeWrite() }, finUnsent},
-	{"FIN_WAIT2", State_FIN_WAIT2, func(c *conn) { c.leaveUnread(3000); c.server.closeWrite() },
+	{"FIN_WAIT1, FIN unsent", FinWait1, func(c *conn) { c.stuff(c.server); c.server.closeWrite() }, finUnsent},
+	{"FIN_WAIT2", FinWait2, func(c *conn) { c.leaveUnread(3000); c.server.closeWrite() },
 		func(s *Snapshot) bool { return len(s.Receive.Data) == 3000 }},
-	{"LAST_ACK, FIN sent", State_LAST_ACK, func(c *conn) {
+	{"LAST_ACK, FIN sent", LastAck, func(c *conn) {
 		c.leaveUnread(3000)
-		c.peerCloses(State_CLOSE_WAIT)
+		c.peerCloses(CloseWait)
 		c.filter(loseDownward)
 		c.server.write(1000)
 		c.server.closeWrite()
 		c.eventually("the FIN to leave", func() bool { return c.server.info().Notsent_bytes == 0 })
 	}, finSent},
-	{"LAST_ACK, FIN unsent", State_LAST_ACK, func(c *conn) {
+	{"LAST_ACK, FIN unsent", LastAck, func(c *conn) {
 		c.stuff(c.server)
-		c.peerCloses(State_CLOSE_WAIT)
+		c.peerCloses(CloseWait)
 		c.server.closeWrite()
 	}, finUnsent},
-	{"CLOSING, FIN sent", State_CLOSING, func(c *conn) {
+	{"CLOSING, FIN sent", Closing, func(c *conn) {
 		c.leaveUnread(3000)
 		c.filter(loseDownward)
 		c.server.closeWrite()
-		c.peerCloses(State_CLOSING)
+		c.peerCloses(Closing)
 	}, finSent},
-	{"CLOSING, FIN unsent", State_CLOSING, func(c *conn) {
+	{"CLOSING, FIN unsent", Closing, func(c *conn) {
 		c.stuff(c.server)
 		c.server.closeWrite()
-		c.peerCloses(State_CLOSING)
+		c.peerCloses(Closing)
 	}, finUnsent},
 }
 
@@ -177,9 +178,9 @@ func TestAbort(t *testing.T) {
 func essence(s *Snapshot) any {
 	local, remote := s.Ends()
 	return [...]any{
-		local, remote, s.State, s.Negotiated.String(),
+		local, remote, s.State, s.Negotiated,
 		s.Send.Seq, digest(s.Send.Data), s.Send.Flight, s.Send.FinSent, s.Send.Window, s.Send.MaxWindow, s.Send.Buffer,
-		s.Receive.Seq, digest(s.Receive.Data), s.Receive.Urgent.String(), s.Receive.WindowClamp, s.Receive.Buffer,
+		s.Receive.Seq, digest(s.Receive.Data), fmt.Sprint(s.Receive.Urgent), s.Receive.WindowClamp, s.Receive.Buffer,
 		s.Path.CongestionControl,
 	}
 }

@@ -22,7 +22,7 @@ func (h *Host) readUrgentEarly(s *socket, snap *Snapshot, mark uint32) bool {
 	local, remote := snap.Ends()
 	win := s.windows()
 	seg := segment{from: remote, to: local, seq: mark, ack: snap.Send.Seq, flags: flagACK | flagURG}
-	seg.window = uint16(min(win.send>>snap.Negotiated.GetSendScale(), math.MaxUint16))
+	seg.window = uint16(min(win.send>>snap.Negotiated.SendScale, math.MaxUint16))
 	s.check("repeating the urgent mark", h.sendSegment(seg))
 	s.setWindows(win) // or the peer's earlier segments could no longer change them
 	return !s.expectsUrgent()

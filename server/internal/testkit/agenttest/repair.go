@@ -50,10 +50,7 @@ func (k *kernel) Dump(fd int, _ repair.DumpOptions) (*repair.Snapshot, error) {
 	if unlock(); before != nil {
 		before()
 	}
-	end := func(a netip.AddrPort) *repair.Endpoint {
-		return &repair.Endpoint{Addr: a.Addr().AsSlice(), Port: uint32(a.Port())}
-	}
-	return &repair.Snapshot{Local: end(s.flow.Service), Remote: end(s.flow.Client), Send: &repair.Sender{Data: s.unsent}}, k.become(fd, frozen)
+	return &repair.Snapshot{Local: s.flow.Service, Remote: s.flow.Client, Send: repair.Sender{Data: s.unsent}}, k.become(fd, frozen)
 }
 
 func (k *kernel) Restore(snap *repair.Snapshot, _ time.Duration) (int, error) {
@@ -61,7 +58,7 @@ func (k *kernel) Restore(snap *repair.Snapshot, _ time.Duration) (int, error) {
 	if state, _ := k.Lookup(local, remote); state != sockdiag.None {
 		return workerlink.NoFD, syscall.EADDRNOTAVAIL
 	}
-	return k.open(&socket{flow: steering.NewFlow(remote, local), unsent: snap.GetSend().GetData(), state: dormant}), nil
+	return k.open(&socket{flow: steering.NewFlow(remote, local), unsent: snap.Send.Data, state: dormant}), nil
 }
 
 func (k *kernel) Activate(fd int, _ *repair.Snapshot) error {

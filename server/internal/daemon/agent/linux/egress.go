@@ -62,7 +62,7 @@ func (r linuxRepair) Dump(fd int, o repair.DumpOptions) (*repair.Snapshot, error
 }
 
 func (r linuxRepair) Restore(s *repair.Snapshot, age time.Duration) (int, error) {
-	if local, remote := s.Ends(); !s.GetEnded() {
+	if local, remote := s.Ends(); !s.Ended {
 		if err := r.legs.check(local, remote, agentsUID); err != nil {
 			return -1, err
 		}
