@@ -8,6 +8,7 @@ const (
 	Commits            Happening = "committed handoffs"
 	FollowUps          Happening = "committed follow-ups"
 	SharedFollowUps    Happening = "follow-ups offered for several buckets"
+	SharedAnswers      Happening = "answers about several groups"
 	Aborts             Happening = "aborted handoffs"
 	Refusals           Happening = "refused handoffs"
 	Transfers          Happening = "transfers between workers"

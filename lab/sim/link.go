@@ -26,14 +26,19 @@ type pipe struct {
 type parcel struct {
 	fds     []*socket
 	deliver func()
+	// An answer is heard with those for the same handoff that follow it closely.
+	handoff handoff.ID
+	hear    func(*agent) (_ handoff.Answered, wanted bool)
 }
 
-func (p *pipe) send(fds []*socket, deliver func()) {
+func (p *pipe) send(fds []*socket, deliver func()) { p.put(parcel{fds: fds, deliver: deliver}) }
+
+func (p *pipe) put(next parcel) {
 	if p.closed {
 		return
 	}
-	p.reader.dup(fds...)
-	p.parcels = append(p.parcels, parcel{fds, deliver})
+	p.reader.dup(next.fds...)
+	p.parcels = append(p.parcels, next)
 	if p.reader.chance(p.reader.slowLinks) {
 		p.stuckUntil = max(p.stuckUntil, p.reader.now+p.reader.between(0, 500*ms))
 	}
@@ -72,6 +77,37 @@ func (l *link) cut() {
 func (l *link) call(fds []*socket, f func(*agent)) {
 	if l != nil {
 		l.up.send(fds, func() { l.agent.do(func() { f(l.agent) }) })
+	}
+}
+
+// answer is call for what a worker says about one group, or to a poll.
+func (l *link) answer(id handoff.ID, fds []*socket, hear func(*agent) (handoff.Answered, bool)) {
+	if l == nil {
+		return
+	}
+	first := parcel{fds: fds, handoff: id, hear: hear}
+	first.deliver = func() {
+		together := []parcel{first}
+		for p := &l.up; len(p.parcels) > 0 && p.parcels[0].handoff == id; p.parcels = p.parcels[1:] {
+			together = append(together, p.parcels[0])
+		}
+		l.agent.do(func() { l.agent.hearAnswers(together) })
+	}
+	l.up.put(first)
+}
+
+func (a *agent) hearAnswers(parcels []parcel) {
+	var answers handoff.Answers
+	for _, p := range parcels {
+		if answer, wanted := p.hear(a); wanted {
+			answers = append(answers, answer)
+		}
+	}
+	if len(answers) > 1 {
+		a.activity[SharedAnswers]++
+	}
+	if len(answers) > 0 {
+		a.step(answers)
 	}
 }
 

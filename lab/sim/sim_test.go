@@ -22,7 +22,7 @@ var (
 
 // floors are the least of each happening in a thousand schedules, at about half of what is usual.
 var floors = Activity{
-	Commits: 2400, FollowUps: 1600, SharedFollowUps: 35, Aborts: 500, Refusals: 2500, Transfers: 150, MovedConnections: 1800, Stragglers: 1000,
+	Commits: 2400, FollowUps: 1600, SharedFollowUps: 35, SharedAnswers: 900, Aborts: 500, Refusals: 2500, Transfers: 150, MovedConnections: 1800, Stragglers: 1000,
 	CleanConnections: 3600, CookieHandshakes: 1500, ExcusedResets: 800, HeldPackets: 5000, ForwardedPackets: 25000,
 	LostMessages: 1100, StoreFailures: 7000, Faults: 4000, AgentKills: 950, Recoveries: 250, SuspendedSockets: 100,
 	WorkerCrashes: 300, Retirements: 300, PowerLosses: 220, FalseDeaths: 14, DeathsBeforeCommit: 40, Inheritances: 300, Drains: 380,

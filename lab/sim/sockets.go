@@ -56,16 +56,21 @@ func (a *agent) background(n int, work func(i int), done func()) {
 }
 
 func (a *agent) yield(y handoff.Yield) {
-	a.borrowed[keyOf(y.Loan)] = &borrowed{lender: y.Worker, legs: y.Legs}
-	a.links[y.Worker].tell(nil, func(w *worker) { w.yield(y.Loan) })
+	for _, g := range y.Groups {
+		a.borrowed[keyOf(g.Loan)] = &borrowed{lender: g.Worker, legs: g.Legs}
+		a.links[g.Worker].tell(nil, func(w *worker) { w.yield(g.Loan) })
+		if a.burnFuse(); a.dead {
+			return
+		}
+	}
 }
 
-func (a *agent) hearYielded(loan handoff.Loan, fds []*socket, cargo []int) {
+func (a *agent) hearYielded(loan handoff.Loan, fds []*socket, cargo []int) (_ handoff.Answered, wanted bool) {
 	b, answer := a.borrowed[keyOf(loan)], handoff.Answered{Loan: loan}
 	switch {
 	case b == nil || b.lender != loan.Worker || b.fds != nil:
 		a.close(fds...)
-		return
+		return answer, false
 	case !slices.Equal(legsOf(fds), b.legs):
 		a.close(fds...)
 		answer.Declined = reason.Socket.Because("its worker lent other sockets")
@@ -78,7 +83,7 @@ func (a *agent) hearYielded(loan handoff.Loan, fds []*socket, cargo []int) {
 	if fds[0].conn.big {
 		answer.Size = 300 << 10
 	}
-	a.step(answer)
+	return answer, true
 }
 
 func (a *agent) hearSuspended(p handoff.Suspended, fds []*socket) {
@@ -220,8 +225,13 @@ func (a *agent) restoreGroup(snap snapshot, id handoff.ID) handoff.Result {
 }
 
 func (a *agent) adopt(ad handoff.Adopt) {
-	b := *a.borrowed[keyOf(ad.Loan)]
-	a.links[ad.Worker].tell(b.fds, func(w *worker) { w.adopt(ad.Loan, b.fds, b.cargo) })
+	for _, g := range ad.Groups {
+		b := *a.borrowed[keyOf(g.Loan)]
+		a.links[g.Worker].tell(b.fds, func(w *worker) { w.adopt(g.Loan, b.fds, b.cargo) })
+		if a.burnFuse(); a.dead {
+			return
+		}
+	}
 }
 
 // A settlement is the end of one loan.

@@ -119,7 +119,11 @@ func (w *worker) group(id handoff.SocketID) *group {
 }
 
 func (w *worker) decline(loan handoff.Loan, why string) {
-	w.link.post(handoff.Answered{Loan: loan, Declined: reason.Application.Because(why)})
+	w.say(handoff.Answered{Loan: loan, Declined: reason.Application.Because(why)})
+}
+
+func (w *worker) say(answer handoff.Answered) {
+	w.link.answer(answer.Handoff, nil, func(*agent) (handoff.Answered, bool) { return answer, true })
 }
 
 func (w *worker) yield(loan handoff.Loan) {
@@ -253,7 +257,7 @@ func (g *group) lend() {
 		cargo = append(cargo, h.state)
 	}
 	g.suspended = true
-	w.link.call(fds, func(a *agent) { a.hearYielded(loan, fds, cargo) })
+	w.link.answer(loan.Handoff, fds, func(a *agent) (handoff.Answered, bool) { return a.hearYielded(loan, fds, cargo) })
 }
 
 func (g *group) vote() {
@@ -264,7 +268,7 @@ func (g *group) vote() {
 		g.dropAll()
 	default:
 		g.checking = false
-		w.link.post(handoff.Answered{Loan: g.loan()})
+		w.say(handoff.Answered{Loan: g.loan()})
 	}
 }
 

@@ -157,7 +157,7 @@ func pointsOf(steps ...sabotage.Step) (points []sabotage.Point) {
 	for _, step := range steps {
 		points = append(points, step.Before())
 		switch step {
-		case "dump", "restore", "resume", "release":
+		case "yield", "dump", "restore", "adopt", "resume", "release":
 			points = append(points, step.Amid())
 		}
 		points = append(points, step.After())

@@ -79,12 +79,11 @@ type (
 	// Destroy ends the sockets of fenced or half-open flows, whoever holds them.
 	Destroy struct{ Flows []steering.Flow }
 
-	// Yield asks a worker to lend a group, and may be Answered.
+	// Yield asks workers to lend all the groups of a handoff, and may draw Answers.
 	Yield struct {
-		Loan
-		Flow    steering.Flow
+		Handoff ID
 		Urgency Urgency
-		Legs    []Leg
+		Groups  []Group
 	}
 
 	// Connect opens a leg, and is answered by Connected once that is established or has failed, within [ConnectTimeout].
@@ -145,13 +144,11 @@ type (
 		Age     time.Duration // at least as long as the snapshots have existed
 	}
 
-	// Adopt gives a worker a restored group, or one that another worker
-	// yielded, and may be Answered.
+	// Adopt gives workers all the groups of a handoff, which were restored or which
+	// another worker yielded, and may draw Answers.
 	Adopt struct {
-		Loan
-		Flow    steering.Flow
-		Legs    []Leg
-		Service netip.AddrPort // as in Opened
+		Handoff ID
+		Groups  []Group
 	}
 
 	// Resume thaws or activates sockets, and has their workers serve them. A
@@ -170,6 +167,14 @@ type (
 		Receipt bool // a PassReceipt will follow
 	}
 )
+
+// A Group is a loan and its sockets.
+type Group struct {
+	Loan
+	Flow    steering.Flow
+	Legs    []Leg
+	Service netip.AddrPort // as in Opened
+}
 
 // A Verdict returns a socket to its worker, at a new epoch.
 type Verdict struct {

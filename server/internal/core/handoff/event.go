@@ -246,7 +246,10 @@ type (
 		Socket SocketID
 	}
 
-	// Answered is a worker's answer to Yield, Adopt or Poll.
+	// Answers are what one worker has said, in one go, about the groups of one Yield or Adopt. There is at least one.
+	Answers []Answered
+
+	// Answered is a worker's answer to a Poll, or about one group.
 	Answered struct {
 		Loan
 		Declined reason.Reason              // why not, if not

@@ -130,7 +130,10 @@ func (l *ledger) join(g *group, e *entry, w *worker, socket SocketID) {
 
 // quit undoes join. The rest go on as a group.
 func (l *ledger) quit(e *entry) {
-	if e.group.members = remove(slices.Clone(e.group.members), e); len(e.group.members) > 0 {
+	if g := e.group; len(g.members) == 1 {
+		g.members = nil
+	} else {
+		g.members = remove(slices.Clone(g.members), e)
 		l.legs--
 	}
 	delete(l.sockets, e.socket)

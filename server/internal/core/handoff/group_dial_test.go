@@ -165,7 +165,7 @@ func TestADialThatWaitsForRoomIsWithdrawnWhenItsClientIsAskedFor(t *testing.T) {
 	first := only[Connect](t, n.Step(0, Dial{Worker: 1, Socket: 2, Backend: backend}))
 	n.Step(0, aDial)
 	actions := hear(n, offered(n, b), Admit{Handoff: 7})
-	if d := only[Dialed](t, actions); d.Dial != aDial || d.Refused.Code != reason.Moving || only[Yield](t, actions).Socket != 1 {
+	if d := only[Dialed](t, actions); d.Dial != aDial || d.Refused.Code != reason.Moving || onlyGroup[Yield](t, actions).Socket != 1 {
 		t.Fatalf("it did %+v", actions)
 	}
 	if d := only[Dialed](t, n.Step(0, Connected{ID: first.ID, Socket: 3})); d.Dial != first.Dial {

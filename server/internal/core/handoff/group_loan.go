@@ -19,21 +19,31 @@ type loan struct {
 	timeWaits []steering.Flow // of its connections that have ended
 }
 
-// borrow asks for e's group.
-func (n *Node) borrow(id ID, e *entry, urgency Urgency) *loan {
-	l := &loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report(), wildcard: e.kind().wildcard}
-	l.setLent(true)
-	n.withdrawDials(e.group)
-	n.do(Yield{Loan: l.Loan, Flow: e.flow, Urgency: urgency, Legs: l.report.Legs})
+// borrow asks for the groups that these entries stand for.
+func (n *Node) borrow(id ID, firsts []*entry, urgency Urgency) loans {
+	ls := newLoans(len(firsts))
+	for i, e := range firsts {
+		*ls[i] = loan{Loan: Loan{id, e.worker.id, e.socket}, members: e.group.members, entry: e, report: e.group.report(), wildcard: e.kind().wildcard}
+		e.group.setLent(true)
+		n.withdrawDials(e.group)
+	}
+	if len(ls) > 0 {
+		n.do(Yield{Handoff: id, Urgency: urgency, Groups: ls.groups()})
+	}
+	return ls
+}
+
+// assign makes l a loan of w's, which is yet to be asked to adopt it.
+func (n *Node) assign(w *worker, l *loan) *loan {
+	l.Worker, l.answered = w.id, false
+	n.serve(l.members, w, l.report)
 	return l
 }
 
-// offerTo has w adopt the sockets of l, and returns w's own loan of them.
-func (n *Node) offerTo(w *worker, l *loan) *loan {
-	to := &loan{Loan: Loan{l.Handoff, w.id, l.Socket}, members: l.members, entry: l.entry, report: l.report}
-	n.serve(l.members, w, l.report)
-	n.do(Adopt{Loan: to.Loan, Flow: l.entry.flow, Legs: l.report.Legs, Service: l.report.Service})
-	return to
+func (n *Node) adopt(id ID, assigned loans) {
+	if len(assigned) > 0 {
+		n.do(Adopt{Handoff: id, Groups: assigned.groups()})
+	}
 }
 
 // whole reports whether a worker still has every socket of l.
@@ -42,6 +52,23 @@ func (l *loan) whole() bool {
 }
 
 type loans []*loan
+
+// newLoans makes empty ones, side by side in memory.
+func newLoans(n int) loans {
+	all, ls := make([]loan, n), make(loans, n)
+	for i := range all {
+		ls[i] = &all[i]
+	}
+	return ls
+}
+
+func (ls loans) groups() []Group {
+	groups := make([]Group, len(ls))
+	for i, l := range ls {
+		groups[i] = Group{l.Loan, l.report.Flow, l.report.Legs, l.report.Service}
+	}
+	return groups
+}
 
 func (ls loans) unanswered(a Answered) *loan {
 	return find(ls, func(l *loan) bool { return l.Loan == a.Loan && !l.answered })
@@ -78,5 +105,11 @@ func (ls loans) giveBack() []Verdict {
 
 // where returns the loans for which test is true.
 func (ls loans) where(test func(*loan) bool) loans {
-	return slices.DeleteFunc(slices.Clone(ls), func(l *loan) bool { return !test(l) })
+	var some loans
+	for _, l := range ls {
+		if test(l) {
+			some = append(some, l)
+		}
+	}
+	return some
 }

@@ -39,6 +39,21 @@ func dialer(rows int, legs ...Leg) (*Node, *bucket) {
 
 var aDial = Dial{Worker: 1, Request: 9, Socket: 1, Backend: backend}
 
+func onlyGroup[A Yield | Adopt](t *testing.T, actions []Action) Group {
+	t.Helper()
+	var groups []Group
+	switch any(*new(A)).(type) {
+	case Yield:
+		groups = only[Yield](t, actions).Groups
+	case Adopt:
+		groups = only[Adopt](t, actions).Groups
+	}
+	if len(groups) != 1 {
+		t.Fatalf("want one group in %+v", actions)
+	}
+	return groups[0]
+}
+
 func only[A Action](t *testing.T, actions []Action) (found A) {
 	t.Helper()
 	others := slices.DeleteFunc(slices.Clone(actions), func(action Action) bool {
@@ -142,7 +157,7 @@ func TestALegThatIsStillConnectingStaysWithItsClientAndFollowsWithIt(t *testing.
 		t.Fatalf("with %+v it counts %+v and %v", leg, s, blockers)
 	}
 	n.Step(0, Tick{})
-	if y := only[Yield](t, hear(n, n.sources[0].id, Admit{Handoff: 8})); y.Socket != 1 || !slices.Equal(y.Legs, []Leg{leg}) {
+	if y := onlyGroup[Yield](t, hear(n, n.sources[0].id, Admit{Handoff: 8})); y.Socket != 1 || !slices.Equal(y.Legs, []Leg{leg}) {
 		t.Errorf("the follow-up asks for %+v", y)
 	}
 }
@@ -221,7 +236,7 @@ func offerGroup(t *testing.T, n *Node, legs int) (ID, []Action) {
 func TestATargetRefusesAllOfAGroupThatLosesALeg(t *testing.T) {
 	n, b := withEgress(3)
 	id, _ := offerGroup(t, n, 1)
-	adopt := only[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1, Legs: []SocketID{2}}}}))
+	adopt := onlyGroup[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1, Legs: []SocketID{2}}}}))
 	n.Step(0, Closed{1, 2})
 	actions := n.Step(time.Millisecond, Answered{Loan: adopt.Loan})
 	if len(only[Message](t, actions).Body.(Vote).Refused) != 1 || len(only[Destroy](t, actions).Flows) != 2 ||

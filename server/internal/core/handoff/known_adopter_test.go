@@ -11,7 +11,7 @@ func TestAClientOutlivesAWorkerThatDiedBeforeItWasToldToServeIt(t *testing.T) {
 	bug := testkit.KnownBug(t, "V5f")
 	n, _ := withEgress(3)
 	id, _ := offerGroup(t, n, 0)
-	adopt := only[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}}))
+	adopt := onlyGroup[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}}))
 	n.Step(0, Answered{Loan: adopt.Loan})
 	n.Step(0, Joined{Worker: 2, Port: vip.Port()})
 	n.Step(0, Ready{Worker: 2})

@@ -13,7 +13,7 @@ func arrive(t *testing.T, o Offer) *Node {
 	o.Claims[0].Epoch = 6
 	id := only[Message](t, hear(n, 1, o)).Body.(Admit).Handoff
 	hear(n, id, Prepare{Conns: []Conn{{Flow: theFlow, Epoch: 1}}})
-	n.Step(0, Answered{Loan: only[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}})).Loan})
+	n.Step(0, Answered{Loan: onlyGroup[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}})).Loan})
 	hear(n, id, Decision{Commit: true})
 	if has[Poll](n.Step(0, Tick{})) {
 		t.Fatal("its poll could overtake the verdict")
@@ -157,9 +157,13 @@ func retireTo(n *Node, clients int, period time.Duration, ends func(SocketID) bo
 			answer := func(ev Event) { actions = append(actions, n.Step(now, ev)...) }
 			switch a := actions[0].(type) {
 			case Yield:
-				answer(Answered{Loan: a.Loan})
+				for _, g := range a.Groups {
+					answer(Answered{Loan: g.Loan})
+				}
 			case Adopt:
-				answer(Answered{Loan: a.Loan})
+				for _, g := range a.Groups {
+					answer(Answered{Loan: g.Loan})
+				}
 			case Poll:
 				answer(Answered{Loan: Loan{Handoff: a.ID, Worker: a.Worker}})
 			case Release:

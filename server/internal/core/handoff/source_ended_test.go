@@ -26,7 +26,7 @@ func TestAConnectionThatHasEndedWaitsForItsTuplesCookies(t *testing.T) {
 func TestTheTimeWaitOfAConnectionThatMovesGoesWithIt(t *testing.T) {
 	n, b := stuck()
 	for _, timeWait := range []bool{false, true} {
-		s := &source{Node: n, scope: &stragglers{}, loans: loans{n.borrow(1, b.entry(theFlow), Unhurried)}}
+		s := &source{Node: n, scope: &stragglers{}, loans: n.borrow(1, []*entry{b.entry(theFlow)}, Unhurried)}
 		if timeWait {
 			s.loans[0].timeWaits = s.loans[0].flows()
 		}
@@ -50,7 +50,7 @@ func TestAConnectionThatHasEndedMovesThoughItIsSlowToYield(t *testing.T) {
 		ask().hold()
 	}
 	s = ask()
-	s.answered(Answered{Loan: s.loans[0].Loan})
+	s.answered(Answers{{Loan: s.loans[0].Loan}})
 	s.leaveBehind(s.loans[0], reason.Socket.Because("its segments are still queued"))
 	if next := ask(); !next.movesEnded(e) || next.deadline != s.deadline {
 		t.Errorf("it moves: %v, and has %v to yield where it needed %v", next.movesEnded(e), next.deadline, s.deadline)

@@ -56,20 +56,32 @@ func (s *source) yield() {
 	if s.only != nil {
 		s.deadline = s.now + yieldTimeout<<min(s.only.late, maxPatience)
 	}
-	for _, e := range s.candidates() {
+	candidates := s.candidates()
+	for _, e := range candidates {
 		e.group.raiseEpoch(s.floor)
-		s.loans = append(s.loans, s.borrow(s.id, e, s.admission.urgency()))
 	}
-	if len(s.loans) == 0 {
+	if s.loans = s.borrow(s.id, candidates, s.admission.urgency()); len(s.loans) == 0 {
 		s.hold()
 	}
 }
 
-func (s *source) answered(a Answered) {
-	l := s.loans.unanswered(a)
-	if l == nil || s.state != yielding {
+func (s *source) answered(as Answers) {
+	if s.state != yielding {
 		return
 	}
+	others := s.outgoingBytes() - s.size
+	for _, a := range as {
+		if l := s.loans.unanswered(a); l != nil {
+			s.yielded(l, a, others)
+		}
+	}
+	if s.loans.allAnswered() {
+		s.hold()
+	}
+}
+
+// yielded is told the size of the other handoffs' snapshots.
+func (s *source) yielded(l *loan, a Answered, others int) {
 	if a.Declined.Given() || s.only == nil { // otherwise it will need as long again, if this attempt fails
 		l.entry.late = 0
 	}
@@ -82,14 +94,11 @@ func (s *source) answered(a Answered) {
 		l.entry.alone, l.entry.retry = a.Size > maxSharedSize, 0
 	case a.Size > maxOutgoingBytes:
 		s.leaveBehind(l, reason.Overload.Because("its queues are too big for a snapshot"))
-	case s.outgoingBytes()+a.Size > maxOutgoingBytes:
+	case others+s.size+a.Size > maxOutgoingBytes:
 		s.leaveBehind(l, reason.Overload.Because("the agent has no memory for more snapshots"))
 	default:
 		l.answered = true
 		s.size += a.Size
-	}
-	if s.loans.allAnswered() {
-		s.hold()
 	}
 }
 
@@ -191,7 +200,7 @@ func (d Dumped) apply(n *Node) {
 	s.waited += d.Waited
 	s.scope.dumped(s)
 	size := 0
-	for i, l := range append(loans(nil), s.loans...) {
+	for i, l := range slices.Clone(s.loans) {
 		if result := d.Results[i]; result.Failed.Given() {
 			s.leaveBehind(l, result.Failed)
 		} else {

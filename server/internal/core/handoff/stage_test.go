@@ -186,9 +186,9 @@ func (g *gateway) perform(action handoff.Action) handoff.Event {
 		}
 		return seen
 	case handoff.Yield:
-		return g.suspend(a.Flow, handoff.Suspended{Loan: a.Loan})
+		return g.suspend(a.Groups, false)
 	case handoff.Adopt:
-		return g.suspend(a.Flow, handoff.Suspended{Loan: a.Loan, Adopted: true})
+		return g.suspend(a.Groups, true)
 	case handoff.Dump:
 		return handoff.Dumped{Handoff: a.Handoff, Results: make([]handoff.Result, len(a.Loans))}
 	case handoff.Restore:
@@ -211,12 +211,17 @@ func (g *gateway) perform(action handoff.Action) handoff.Event {
 	return nil
 }
 
-func (g *gateway) suspend(f steering.Flow, p handoff.Suspended) handoff.Event {
-	if g.stubborn[f] {
-		return handoff.Answered{Loan: p.Loan, Declined: reason.Application.Because("not now")}
+func (g *gateway) suspend(groups []handoff.Group, adopted bool) (answers handoff.Answers) {
+	for _, group := range groups {
+		answer := handoff.Answered{Loan: group.Loan}
+		if g.stubborn[group.Flow] {
+			answer.Declined = reason.Application.Because("not now")
+		} else {
+			g.sockets[group.Socket] = &handoff.Suspended{Loan: group.Loan, Adopted: adopted}
+		}
+		answers = append(answers, answer)
 	}
-	g.sockets[p.Socket] = &p
-	return handoff.Answered{Loan: p.Loan}
+	return answers
 }
 
 func set[K comparable, V any](m map[K]V, key K, value V, remove bool) {

@@ -94,8 +94,10 @@ func (t *target) install(p Prepare) {
 	t.do(SetRecord{t.slot, steering.Record{Phase: steering.Dormant, ID: uint64(t.id), Peer: t.peer}})
 	t.scope.expect(t, p)
 
-	for _, c := range p.Conns {
-		l := &loan{Loan: Loan{Handoff: t.id}, report: Opened{Flow: c.Flow, Service: c.Service}, wildcard: c.Wildcard}
+	t.arriving = newLoans(len(p.Conns))
+	for i, c := range p.Conns {
+		l := t.arriving[i]
+		*l = loan{Loan: Loan{Handoff: t.id}, report: Opened{Flow: c.Flow, Service: c.Service}, wildcard: c.Wildcard}
 		b := t.bucketOf(c.Flow)
 		for _, f := range c.Flows() {
 			e := b.entryOrNew(f)
@@ -103,7 +105,7 @@ func (t *target) install(p Prepare) {
 			e.epoch, e.born, e.lent = c.Epoch, t.now, true
 			l.members = append(l.members, e)
 		}
-		l.entry, t.arriving = l.members[0], append(t.arriving, l)
+		l.entry = l.members[0]
 	}
 	t.deadline = t.now + max(adoptTimeout, p.Waited) + t.extra + transferTime(t.size) + t.leeway
 	t.do(Restore{Handoff: t.id, Conns: p.Conns, Age: max(t.now-t.admitted-p.Waited, 0)})
@@ -131,6 +133,7 @@ func (r Restored) apply(n *Node) {
 	}
 	demand := t.demand
 	t.state, t.demand, t.askedAt = adopting, nil, n.now
+	t.loans = make(loans, 0, len(t.arriving))
 	picker := picker{Node: n}
 	for i, l := range t.arriving {
 		l.Socket, l.report.Socket = r.Results[i].Socket, r.Results[i].Socket
@@ -146,10 +149,11 @@ func (r Restored) apply(n *Node) {
 		case w == nil:
 			t.refuse(l, reason.Overload.Because("no worker for "+l.report.service().String()+" has room"))
 		default:
-			t.loans = append(t.loans, t.offerTo(w, l))
+			t.loans = append(t.loans, t.assign(w, l))
 		}
 	}
 	t.arriving = nil
+	t.adopt(t.id, t.loans)
 	if t.doomed {
 		t.discard()
 	} else if len(t.loans) == 0 {
@@ -157,14 +161,19 @@ func (r Restored) apply(n *Node) {
 	}
 }
 
-func (t *target) answered(a Answered) {
-	l := t.loans.unanswered(a)
-	if l == nil || t.state != adopting {
+func (t *target) answered(as Answers) {
+	if t.state != adopting {
 		return
 	}
-	l.answered = true
-	if a.Declined.Given() {
-		t.refuse(l, a.Declined)
+	for _, a := range as {
+		l := t.loans.unanswered(a)
+		if l == nil {
+			continue
+		}
+		l.answered = true
+		if a.Declined.Given() {
+			t.refuse(l, a.Declined)
+		}
 	}
 	if t.loans.allAnswered() {
 		t.vote()

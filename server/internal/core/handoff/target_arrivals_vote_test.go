@@ -7,7 +7,7 @@ func TestASourceHearsOfAWorkerThatDiedBetweenTheVoteAndTheCommit(t *testing.T) {
 		n, _ := withEgress(3)
 		n.workers[0].beacon = "7000/a"
 		id, _ := offerGroup(t, n, 0)
-		adopt := only[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}}))
+		adopt := onlyGroup[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}}))
 		n.Step(0, Answered{Loan: adopt.Loan})
 		n.Step(0, Left{Worker: adopt.Worker})
 		hear(n, id, Decision{Commit: commit})

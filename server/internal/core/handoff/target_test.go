@@ -13,7 +13,7 @@ func TestAFinishedHandshakeOutlivesTheAgentThatWokeIt(t *testing.T) {
 	n.recallOpenings([]steering.Opening{theOpening})
 	actions := step(n, 0, NoSocket, Acknowledged{Keys: []steering.OpeningKey{{Flow: theFlow, Seq: theOpening.Seq}}})
 	record := actionsOf[SetRecord](actions)[0]
-	adopt := actionsOf[Adopt](n.Step(0, Restored{ID(record.Record.ID), []Result{{Socket: 1}}}))[0]
+	adopt := actionsOf[Adopt](n.Step(0, Restored{ID(record.Record.ID), []Result{{Socket: 1}}}))[0].Groups[0]
 
 	actions = n.Step(0, Answered{Loan: adopt.Loan})
 	woken := slices.IndexFunc(actions, func(a Action) bool { return has[Resume]([]Action{a}) })

@@ -377,7 +377,10 @@ func (n *Node) closeGroup(w WorkerID, socket SocketID) {
 	}
 }
 
-func (a Answered) apply(n *Node) {
+func (a Answered) apply(n *Node) { Answers{a}.apply(n) }
+
+func (as Answers) apply(n *Node) {
+	a := as[0]
 	if w := n.worker(a.Worker); w != nil {
 		w.slowness.answered(a.Handoff, n.now)
 		if w.watch == nil || w.watch.poll.ID != a.Handoff { // or a drain would often trust one that has only just hung
@@ -391,10 +394,10 @@ func (a Answered) apply(n *Node) {
 		w.noteAnswer()
 	}
 	if s := n.source(a.Handoff); s != nil {
-		s.answered(a)
+		s.answered(as)
 	} else if t := n.target(a.Handoff); t != nil {
-		t.answered(a)
+		t.answered(as)
 	} else if t := n.transfer(a.Handoff); t != nil {
-		t.answered(a)
+		t.answered(as)
 	}
 }

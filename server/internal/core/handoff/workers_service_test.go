@@ -38,7 +38,7 @@ func TestAListenerAtEveryAddressIsNotGivenTheClientsOfOneAtTheVIP(t *testing.T) 
 			n.Step(0, Retiring{Worker: 2})
 		}
 		actions := n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}})
-		if has[Adopt](actions) == stops || !stops && only[Adopt](t, actions).Worker != 2 {
+		if has[Adopt](actions) == stops || !stops && onlyGroup[Adopt](t, actions).Worker != 2 {
 			t.Errorf("its own worker stops after the admission: %t. The target does %+v", stops, actions)
 		}
 	}

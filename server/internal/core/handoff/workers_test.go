@@ -15,7 +15,7 @@ func TestAWorkerThatHasStoppedIsPassedOverUntilItAnswers(t *testing.T) {
 		flow := nthFlow(i)
 		id = offer(n, n.layout.Bucket(flow), 1).(Admit).Handoff
 		answer(n, id, Prepare{Conns: []Conn{{Flow: flow, Epoch: 1}}})
-		return n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: SocketID(i)}}})[0].(Adopt).Loan
+		return n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: SocketID(i)}}})[0].(Adopt).Groups[0].Loan
 	}
 	first := arrive(1)
 	n.target(id).vote() // as at its deadline

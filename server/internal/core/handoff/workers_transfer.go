@@ -123,21 +123,19 @@ func (n *Node) startTransfer(entries []*entry, patience int) {
 	}
 	t := &transfer{Node: n, id: n.newID(), retiring: entries[0].worker, slot: slot, deadline: n.now + yieldTimeout<<patience}
 	n.transfers = append(n.transfers, t)
-	for _, e := range entries {
-		t.from = append(t.from, n.borrow(t.id, e, Exiting))
-	}
+	t.from = n.borrow(t.id, entries, Exiting)
 }
 
-func (t *transfer) answered(a Answered) {
+func (t *transfer) answered(as Answers) {
 	waiting := t.from
 	if t.state == distributing {
 		waiting = t.to
 	}
-	l := waiting.unanswered(a)
-	if l == nil {
-		return
+	for _, a := range as {
+		if l := waiting.unanswered(a); l != nil {
+			l.answered, l.entry.stays = true, a.Declined
+		}
 	}
-	l.answered, l.entry.stays = true, a.Declined
 	if waiting.allAnswered() {
 		t.advance()
 	}
@@ -172,13 +170,15 @@ func (t *transfer) distribute() {
 		t.decide(failures)
 		return
 	}
-	for i, l := range t.from {
+	for _, l := range t.from {
 		w := t.roomiest(l.kind(demand))
 		if w == nil || !w.fits(len(l.members)) {
-			t.decide(t.from[i:])
-			return
+			break
 		}
-		t.to = append(t.to, t.offerTo(w, l))
+		t.to = append(t.to, t.assign(w, new(*l)))
+	}
+	if t.adopt(t.id, t.to); len(t.to) < len(t.from) {
+		t.decide(t.from[len(t.to):])
 	}
 }
 

@@ -32,7 +32,7 @@ func TestAListenerAtTheVIPIsNotGivenTheClientsOfOneAtEveryAddress(t *testing.T) 
 		n := withBoundWorker()
 		id := answer(n, 1, o).(Admit).Handoff
 		hear(n, id, Prepare{Conns: []Conn{{Flow: theFlow, Epoch: 1, Wildcard: wildcard}}})
-		if adopt := only[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}})); adopt.Worker != want {
+		if adopt := onlyGroup[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}})); adopt.Worker != want {
 			t.Errorf("in a handoff with clients of both, one of worker %d goes to worker %d", want, adopt.Worker)
 		}
 	}

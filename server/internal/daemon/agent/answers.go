@@ -23,11 +23,15 @@ type answer struct {
 }
 
 func (l *loop) hearAnswers(as answers) {
+	heard := make(handoff.Answers, 0, len(as.all))
 	for _, a := range as.all {
 		loan := handoff.Loan{Handoff: as.handoff, Worker: as.from.id, Socket: a.socket}
 		if a.lent == nil || l.takeLoan(as.from, loan, &a) {
-			l.step(handoff.Answered{Loan: loan, Declined: a.declined, Size: a.size})
+			heard = append(heard, handoff.Answered{Loan: loan, Declined: a.declined, Size: a.size})
 		}
+	}
+	if len(heard) > 0 {
+		l.step(heard)
 	}
 }
 

@@ -39,6 +39,14 @@ func (l *loop) performByOrder(action handoff.Action) error {
 	}
 	saboteur.Note(action)
 	saboteur.Pass(step.Before())
+	if first, rest := sabotage.Halve(action); first != nil && saboteur.Awaits(step.Amid()) {
+		if err := l.perform(first); err != nil {
+			return err
+		}
+		l.awaitEffect(first)
+		saboteur.Pass(step.Amid())
+		action = rest
+	}
 	err := l.perform(action)
 	if saboteur.Awaits(step.After()) {
 		l.awaitEffect(action)

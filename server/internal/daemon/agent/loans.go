@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
@@ -14,16 +15,47 @@ import (
 // and the Node sends no other for the same sockets until they have answered.
 
 func (l *loop) yield(a handoff.Yield) {
-	first := &socket{id: a.Socket, flow: a.Flow, lender: a.Worker, fd: workerlink.NoFD}
-	for _, leg := range a.Legs {
-		first.legs = append(first.legs, &socket{id: leg.Socket, flow: leg.Flow, fd: workerlink.NoFD})
+	sockets, ids := make([]socket, len(a.Groups)), make([]handoff.SocketID, 0, len(a.Groups))
+	for id, groups := range byWorker(a.Groups) {
+		ids = ids[:0]
+		for _, g := range groups {
+			first := &sockets[0]
+			first.id, first.flow, first.lender, first.fd = g.Socket, g.Flow, id, workerlink.NoFD
+			for _, leg := range g.Legs {
+				first.legs = append(first.legs, &socket{id: leg.Socket, flow: leg.Flow, fd: workerlink.NoFD})
+			}
+			l.borrowed[keyOf(g.Loan)], sockets = first, sockets[1:]
+			if l.overdue.has(g.Socket) {
+				l.queued = append(l.queued, handoff.Answered{Loan: g.Loan, Declined: errOverdue})
+			} else {
+				ids = append(ids, g.Socket)
+			}
+		}
+		if len(ids) > 0 {
+			l.cork(l.workers[id]).yield(a.Handoff, a.Urgency, ids...)
+		}
 	}
-	l.borrowed[keyOf(a.Loan)] = first
-	if l.overdue.has(a.Socket) {
-		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: errOverdue})
-		return
+}
+
+// byWorker gives each worker's groups together, in their order.
+func byWorker(groups []handoff.Group) iter.Seq2[handoff.WorkerID, []*handoff.Group] {
+	return func(visit func(handoff.WorkerID, []*handoff.Group) bool) {
+		rest := make([]*handoff.Group, len(groups))
+		for i := range groups {
+			rest[i] = &groups[i]
+		}
+		slices.SortStableFunc(rest, func(a, b *handoff.Group) int { return cmp.Compare(a.Worker, b.Worker) })
+		for len(rest) > 0 {
+			n := 1
+			for n < len(rest) && rest[n].Worker == rest[0].Worker {
+				n++
+			}
+			if !visit(rest[0].Worker, rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
 	}
-	l.cork(l.workers[a.Worker]).yield(a.Handoff, a.Urgency, a.Socket)
 }
 
 func (l *loop) restore(a handoff.Restore) {
@@ -54,29 +86,44 @@ func (l *loop) restore(a handoff.Restore) {
 }
 
 func (l *loop) adopt(a handoff.Adopt) {
-	s := l.borrowed[keyOf(a.Loan)]
-	group := s.group()
-	for _, m := range group {
+	given := make([]*socket, 0, len(a.Groups))
+	for id, groups := range byWorker(a.Groups) {
+		w := l.workers[id]
+		given = given[:0]
+		for _, g := range groups {
+			l.searcher.NoteLegs(g.Legs...)
+			switch s := l.borrowed[keyOf(g.Loan)]; {
+			case w == nil:
+			case w.mayHave(s.owner):
+				l.makeOver(s, w)
+				s.service, given = g.Service, append(given, s)
+			default:
+				why := reason.NoWorker.Becausef("its worker for port %d is run by %s, not by %s", w.port, w.user, s.owner.name)
+				l.queued = append(l.queued, handoff.Answered{Loan: g.Loan, Declined: why})
+			}
+		}
+		if len(given) > 0 {
+			l.cork(w).adopt(a.Handoff, given...)
+		}
+		for _, s := range given {
+			for _, m := range s.group() {
+				m.cargo, m.ticket = nil, nil
+			}
+		}
+	}
+}
+
+// makeOver gets a group ready for w to adopt.
+func (l *loop) makeOver(first *socket, w *worker) {
+	for _, m := range first.group() {
 		if m.dormant == nil {
 			m.ticket = l.ops.tickets.issue(cookieOf(m.id), nil)
 		}
-	}
-	if w := l.workers[a.Worker]; w != nil && !w.mayHave(s.owner) {
-		why := reason.NoWorker.Becausef("its worker for port %d is run by %s, not by %s", w.port, w.user, s.owner.name)
-		l.queued = append(l.queued, handoff.Answered{Loan: a.Loan, Declined: why})
-	} else if w != nil {
-		for _, m := range group {
-			if m.user = w.uid; m.cargo.GetUntouched() { // or its next move would give it this listener's options
-				m.cargo.Untouched = w.inherited.Explains(m.dormant) || w.inherited.Equal(m.inherited)
-			}
-			l.ops.fds.Chown(m.fd, cmp.Or(w.uid, s.owner.uid)) // with root it stays its owner's, so that it can go back
-			l.noteAdopted(w, m)
+		if m.user = w.uid; m.cargo.GetUntouched() { // or its next move would give it this listener's options
+			m.cargo.Untouched = w.inherited.Explains(m.dormant) || w.inherited.Equal(m.inherited)
 		}
-		s.service = a.Service
-		l.cork(w).adopt(a.Handoff, s)
-	}
-	for _, m := range group {
-		m.cargo, m.ticket = nil, nil
+		l.ops.fds.Chown(m.fd, cmp.Or(w.uid, first.owner.uid)) // with root it stays its owner's, so that it can go back
+		l.noteAdopted(w, m)
 	}
 }
 

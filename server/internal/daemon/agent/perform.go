@@ -80,7 +80,6 @@ func (l *loop) perform(action handoff.Action) error {
 	case handoff.Restore:
 		l.restore(a)
 	case handoff.Adopt:
-		l.searcher.NoteLegs(a.Legs...)
 		l.adopt(a)
 	case handoff.Resume:
 		return l.resume(a)

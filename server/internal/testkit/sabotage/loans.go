@@ -22,9 +22,9 @@ func (l *loans) note(action handoff.Action) []steering.Flow {
 	case handoff.SetRecord:
 		l.slots[a.Slot] = id
 	case handoff.Yield:
-		l.add(a.Loan, a.Flow)
+		l.add(a.Groups)
 	case handoff.Adopt:
-		l.add(a.Loan, a.Flow)
+		l.add(a.Groups)
 	case handoff.Resume:
 		for _, v := range a.Verdicts {
 			l.remove(v.Loan)
@@ -50,14 +50,16 @@ func (l *loans) handoffOf(action handoff.Action) handoff.ID {
 	return 0
 }
 
-func (l *loans) add(loan handoff.Loan, f steering.Flow) {
+func (l *loans) add(groups []handoff.Group) {
 	if l.flows == nil {
 		l.flows = map[handoff.ID]map[handoff.Loan]steering.Flow{}
 	}
-	if l.flows[loan.Handoff] == nil {
-		l.flows[loan.Handoff] = map[handoff.Loan]steering.Flow{}
+	for _, g := range groups {
+		if l.flows[g.Handoff] == nil {
+			l.flows[g.Handoff] = map[handoff.Loan]steering.Flow{}
+		}
+		l.flows[g.Handoff][g.Loan] = g.Flow
 	}
-	l.flows[loan.Handoff][loan] = f
 }
 
 func (l *loans) remove(loan handoff.Loan) {

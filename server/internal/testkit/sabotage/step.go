@@ -62,3 +62,17 @@ func StepOf(action handoff.Action) Step {
 }
 
 func typeName(v any) Step { return Step(strings.ToLower(reflect.TypeOf(v).Name())) }
+
+// Halve splits an action that the agent's loop performs in one go, so that it can stop amid it. It returns nil for any other.
+func Halve(action handoff.Action) (first, rest handoff.Action) {
+	switch a := action.(type) {
+	case handoff.Yield:
+		half := (len(a.Groups) + 1) / 2
+		return handoff.Yield{Handoff: a.Handoff, Urgency: a.Urgency, Groups: a.Groups[:half]},
+			handoff.Yield{Handoff: a.Handoff, Urgency: a.Urgency, Groups: a.Groups[half:]}
+	case handoff.Adopt:
+		half := (len(a.Groups) + 1) / 2
+		return handoff.Adopt{Handoff: a.Handoff, Groups: a.Groups[:half]}, handoff.Adopt{Handoff: a.Handoff, Groups: a.Groups[half:]}
+	}
+	return nil, nil
+}

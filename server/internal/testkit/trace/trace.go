@@ -25,6 +25,9 @@ func Describe(v any) string {
 	if m, ok := v.(handoff.Message); ok {
 		return fmt.Sprintf("%s>%s #%d %s", value(m.From), value(m.To), m.ID, Describe(m.Body))
 	}
+	if answers, ok := v.(handoff.Answers); ok {
+		return "Answers " + value(answers)
+	}
 	return strings.TrimSpace(reflect.TypeOf(v).Name() + " " + fields(reflect.ValueOf(v)))
 }
 
