@@ -95,7 +95,7 @@ func (r *restorer) prime() {
 // tell it of a change. So it would miss every ACK of a peer that had opened its window fully.
 func (r *restorer) predictWindow() {
 	seg := r.fromPeer(r.receiveStart(), r.snap.Send.Seq)
-	if seg.window = r.scaled(r.snap.Send.Window); seg.window == r.largestWindow() {
+	if seg.window = r.scaled(r.snap.Send.Window); seg.window == r.primingWindow() {
 		return
 	}
 	w := r.windows()
@@ -105,7 +105,16 @@ func (r *restorer) predictWindow() {
 	r.await("the peer's window", func() bool { return r.windows().sendSeq == seg.seq })
 }
 
-func (r *restorer) largestWindow() uint16 { return max(r.scaled(r.snap.Send.MaxWindow), 1) }
+// primingWindow is what the primer's ACKs announce. The kernel bounds its segments by half of the largest window
+// so far, and queued data is cut into them. With none, a window that bounds nothing will do, which saves [restorer.predictWindow] its ACK.
+func (r *restorer) primingWindow() uint16 {
+	send := &r.snap.Send
+	now := r.scaled(send.Window)
+	if len(send.Data) == 0 && !r.primer.window && uint32(now)<<r.snap.Negotiated.SendScale >= 2*r.snap.Negotiated.Mss {
+		return now
+	}
+	return max(r.scaled(send.MaxWindow), 1)
+}
 
 // scaled returns a window as the peer would announce it.
 func (r *restorer) scaled(window uint32) uint16 {
@@ -130,11 +139,11 @@ func (r *restorer) primeRound(start, segments, rttMicros uint32) {
 	r.awaitPrimer()
 }
 
-// acknowledge forges an ACK that took rttMicros to come. It announces the
-// peer's largest window, which makes the kernel work out its segment size anew.
+// acknowledge forges an ACK that took rttMicros to come. Its window
+// makes the kernel work out its segment size anew.
 func (r *restorer) acknowledge(ack, rttMicros uint32) {
 	seg := r.fromPeer(r.receiveStart(), ack)
-	seg.window = r.largestWindow()
+	seg.window = r.primingWindow()
 	if rttMicros > 0 {
 		// The segment's own timestamp stays zero, which PAWS does not hold against the peer.
 		seg.timestamped = true

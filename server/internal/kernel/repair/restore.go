@@ -37,7 +37,7 @@ func (h *Host) Restore(s *Snapshot, age time.Duration) (fd int, err error) {
 	if r.socket = newSocket(domainOf(r.local.Addr())); r.err != nil {
 		return -1, r.err
 	}
-	if s.Ended {
+	if r.unshared = true; s.Ended {
 		r.restoreEnded()
 	} else {
 		r.restoreLive(dumped)
@@ -64,7 +64,7 @@ func (r *restorer) restoreLive(dumped time.Time) {
 func (r *restorer) connect() {
 	r.enterRepair()
 	r.setBuffer(soRcvBufForce, r.snap.Receive.Buffer) // the first window is derived from it
-	r.setBuffer(soSndBufForce, math.MaxInt32)         // until the queue is full
+	r.setBuffer(soSndBufForce, r.roomToSend())
 	r.set(tcpRepairQueue, receiveQueue)
 	r.set(tcpQueueSeq, r.receiveStart())
 	r.set(tcpRepairQueue, sendQueue)
@@ -76,6 +76,14 @@ func (r *restorer) connect() {
 	if r.err == nil {
 		r.check("connecting", r.host.takeTuple(r.fd, r.local, r.remote))
 	}
+}
+
+// roomToSend is the size of the send buffer until the queue is full. Any has room for a primer of one segment.
+func (r *restorer) roomToSend() uint32 {
+	if len(r.snap.Send.Data) == 0 && r.primer.size <= r.primer.segment {
+		return r.snap.Send.Buffer
+	}
+	return math.MaxInt32
 }
 
 // takeTuple connects, if need be over the TIME_WAIT of an older connection.
@@ -115,7 +123,9 @@ func (r *restorer) negotiate() {
 // settle replaces the settings that served the restore with the source's.
 func (r *restorer) settle() {
 	send, receive := r.snap.Send, r.snap.Receive
-	r.setBuffer(soSndBufForce, send.Buffer)
+	if r.roomToSend() != send.Buffer {
+		r.setBuffer(soSndBufForce, send.Buffer)
+	}
 	r.set(soBufLock, 0)                 // forcing a size turns autotuning off
 	r.applyBrake(r.snap.Path.Bandwidth) // a limit of the application's own replaces it
 	// Setting some options pushes, so the send window opens after them.

@@ -23,6 +23,8 @@ const (
 type socket struct {
 	fd  int
 	err error
+	// unshared says that no other process has had the socket, so none can keep its lock.
+	unshared bool
 }
 
 func (s *socket) check(doing string, err error) {
@@ -71,9 +73,9 @@ var (
 	soRcvBufForce    = sockopt{unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, "SO_RCVBUFFORCE"}
 )
 
-// read fills buf with an option's value and returns the part used. Whoever
-// shares the socket can keep its lock, so every call tells the scheduler. One
-// that did not would stop the whole process at its next garbage collection.
+// read fills buf with an option's value and returns the part used. Whoever shares a socket can keep its
+// lock, so every call on a shared one tells the scheduler. One that did not would stop the whole process
+// at its next garbage collection.
 func (s *socket) read(o sockopt, buf []byte) []byte {
 	if s.err != nil {
 		return nil
@@ -92,8 +94,12 @@ func (s *socket) write(o sockopt, value []byte) {
 	if s.err != nil {
 		return
 	}
-	_, _, errno := unix.Syscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name),
-		uintptr(unsafe.Pointer(unsafe.SliceData(value))), uintptr(len(value)), 0)
+	var errno unix.Errno
+	if at := unsafe.Pointer(unsafe.SliceData(value)); s.unshared {
+		_, _, errno = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name), uintptr(at), uintptr(len(value)), 0)
+	} else {
+		_, _, errno = unix.Syscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), uintptr(o.level), uintptr(o.name), uintptr(at), uintptr(len(value)), 0)
+	}
 	if errno != 0 {
 		s.check("setting "+o.label, errno)
 	}
@@ -110,7 +116,7 @@ func (s *socket) set(o sockopt, value uint32) { s.write(o, bytesOf(&value)) }
 
 // tryWrite reports whether the kernel took a value. If not, that is no failure.
 func (s *socket) tryWrite(o sockopt, value []byte) bool {
-	trial := *s
+	trial := socket{fd: s.fd, err: s.err} // it may wait for a module
 	trial.write(o, value)
 	return trial.err == nil
 }
