@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
-// The actions on sockets. Those with work for the kernel run in the background,
+// The actions on sockets. Those with work for the kernel run in lanes,
 // and the Node sends no other for the same sockets until they have answered.
 
 func (l *loop) yield(a handoff.Yield) {
@@ -67,7 +66,7 @@ func (l *loop) restore(a handoff.Restore) {
 	l.background.Go(func() {
 		sockets := make([]*socket, len(a.Conns))
 		results := make([]handoff.Result, len(a.Conns))
-		sideBySide[handoff.Restore](len(sockets), unshared, func(i int) {
+		forEach[handoff.Restore](&l.background, len(sockets), unshared, func(i int) {
 			s, err := l.ops.restore(a.Conns[i], now()-dumped, rootServes[portOf(a.Conns[i])])
 			sockets[i], results[i] = s, restored(s, err)
 		})
@@ -143,37 +142,3 @@ func (l *loop) uncork() {
 	}
 	l.corked = l.corked[:0]
 }
-
-// socketsPerThread is a millisecond or two of repair.
-const socketsPerThread = 16
-
-// sideBySide does a job for each of n sockets.
-func sideBySide[A handoff.Action](n int, user func(i int) uint32, job func(i int)) {
-	inRuns(n, user, func(from, to int) {
-		for i := from; i < to; i++ {
-			job(i)
-			progress[A](i+1, n)
-		}
-	})
-}
-
-// inRuns shares n sockets among threads, so that a big handoff freezes them little longer
-// than a small one. No thread has two users' sockets, since any of them can hold it up.
-func inRuns(n int, user func(i int) uint32, run func(from, to int)) {
-	var others sync.WaitGroup
-	defer others.Wait()
-	for next := 0; next < n; {
-		from, to := next, next+1
-		for to < min(from+socketsPerThread, n) && user(to) == user(from) {
-			to++
-		}
-		if next = to; to == n {
-			run(from, to)
-		} else {
-			others.Go(func() { run(from, to) })
-		}
-	}
-}
-
-// unshared is the user of sockets that no worker has yet.
-func unshared(int) uint32 { return root }

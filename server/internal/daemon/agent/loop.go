@@ -2,7 +2,6 @@ package agent
 
 import (
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -43,7 +42,7 @@ type loop struct {
 	member     *failover.Member
 	queued     []handoff.Event // answers to the actions being performed
 	failure    error
-	background sync.WaitGroup // actions that answer through the mailbox
+	background lanes // for actions that answer through the mailbox
 
 	workers     map[handoff.WorkerID]*worker
 	portOwners  map[uint16]uint32        // by user ID
@@ -128,7 +127,7 @@ func (l *loop) tickInterval() time.Duration {
 }
 
 func (l *loop) stop() {
-	waitBriefly(&l.background)
+	l.background.stop()
 	for _, s := range l.borrowed {
 		l.ops.closeLater(s)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/netip"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,7 +28,7 @@ type caller struct {
 	calls    sharedCalls
 }
 
-func (s *caller) send(m handoff.Message, background *sync.WaitGroup) {
+func (s *caller) send(m handoff.Message, background *lanes) {
 	if !isSmall(m.Body) {
 		background.Go(func() { s.deliverAlone(m) })
 	} else if c, isNew := s.calls.add(m); isNew {
