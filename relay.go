@@ -128,8 +128,9 @@ type Conn interface {
 // fails, only when each has gone to another worker or come out of Accept. The process may then exit.
 // So go on calling Accept until it fails, in another goroutine than Close.
 //
-// Both also wait for the rest of any Write that returned early because of a move, as that Write
-// would have: until its client has taken nothing for as long as its deadline allowed, or for 15 minutes.
+// Both also wait for the rest of any Write that returned early, because it was parked or because of a move, as that
+// Write would have: until its client has taken nothing for as long as its deadline allowed, or for 15 minutes.
+// Once either has returned, a connection's own Close waits like that for what has been written since.
 //
 // These waits have no other bound: a server that needs one calls Retire instead.
 // Close does not wait for those that no other worker could take, as on a host with no agent.

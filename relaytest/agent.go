@@ -241,7 +241,11 @@ func (w *worker) send(step workerlink.Step, flags workerlink.Flags, handoff uint
 }
 
 func (w *worker) yield(handoff, cookie uint64) {
-	w.send(workerlink.StepYield, workerlink.Patient, handoff, workerlink.Entry{Socket: cookie}) // as a drain with no limit does
+	flags := workerlink.Patient // as a drain with no limit is, and an exit is not
+	if w.retiring {
+		flags = 0
+	}
+	w.send(workerlink.StepYield, flags, handoff, workerlink.Entry{Socket: cookie})
 }
 
 func (w *worker) adopt(handoff uint64, p *passenger) {

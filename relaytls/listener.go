@@ -36,6 +36,7 @@ type Option struct{ apply func(*layer.Protocol) }
 // WithHandshakeTimeout sets how long a client has to complete its handshake.
 // The default is two minutes. Whatever it is, a handshake is closed once it has
 // held up its worker's exit for 15 seconds with no progress, or 25 in all, or a drain has reached its limit.
+// An exit does not hurry a client that is out of reach.
 // A client that has sent nothing moves.
 func WithHandshakeTimeout(d time.Duration) Option {
 	return Option{func(p *layer.Protocol) { p.Timeout = d }}

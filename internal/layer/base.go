@@ -39,6 +39,7 @@ func (Foreign) Hurry()                              {}
 func (f Foreign) StayForRequest() func()            { return f.Stay() }
 func (Foreign) EndsAtDrain(bool)                    {}
 func (Foreign) HeldUp() time.Duration               { return 0 }
+func (Foreign) Unheard() time.Duration              { return 0 }
 func (Foreign) Awaited() bool                       { return false }
 func (Foreign) GiveUp()                             {}
 func (Foreign) Withhold() (<-chan struct{}, func()) { return nil, func() {} }

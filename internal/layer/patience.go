@@ -16,6 +16,7 @@ const (
 	// defaultStall is how long a page may make no progress. A steady reader shows none until it has freed much of its buffer.
 	defaultStall = 15 * time.Minute
 	// grace is how long it may be in the way: of its worker's exit, of Close, or of other clients. A drain sets its own limit, except for a page.
+	// Only other clients hurry one that is out of reach.
 	// After an outage of 6 s, TCP does not try again until 12.6 s have passed.
 	grace = 15 * time.Second
 	// maxEarned is how much of its time in an exit's way a handshake can win back, by getting a step further.
@@ -78,8 +79,9 @@ func (l *listener) await(c relay.Conn, tab *Tab, closing, overdue, done <-chan s
 		closing = l.closing.Done()
 	}
 	base, interval := Base(c), min(lookInterval, l.protocol.Timeout)
-	var age, stalled, sinceClose, excused time.Duration
+	var age, stalled, sinceClose, excused, sparedUntil time.Duration
 	var progress, delivered uint64
+	var hurried bool // by a drain's limit
 	for {
 		select {
 		case <-done:
@@ -90,7 +92,7 @@ func (l *listener) await(c relay.Conn, tab *Tab, closing, overdue, done <-chan s
 			}
 			continue
 		case <-overdue:
-			if overdue = nil; tab.steps.Load() > 0 { // a page is no handshake
+			if overdue, sparedUntil, hurried = nil, 0, true; tab.steps.Load() > 0 { // a page is no handshake
 				continue
 			} else if base.GiveBackIfSilent() {
 				return net.ErrClosed
@@ -107,6 +109,12 @@ func (l *listener) await(c relay.Conn, tab *Tab, closing, overdue, done <-chan s
 		} else if now := base.Delivered(); now != delivered { // bytes that only trickle in draw no answer
 			delivered, excused = now, max(excused, min(heldUp, maxEarned))
 		}
+		// The delay may be this host's. TCP doubles its wait at each try, so the client's next may come as long again after a cut.
+		if !hurried && (heldUp > excused || sinceClose > 0) {
+			if d := base.Unheard(); d > 0 && d < l.protocol.Timeout {
+				sparedUntil = age + d + grace
+			}
+		}
 		stalled += interval
 		if steps := tab.steps.Load(); steps > 0 {
 			if now := steps + base.Delivered(); now != progress {
@@ -120,7 +128,7 @@ func (l *listener) await(c relay.Conn, tab *Tab, closing, overdue, done <-chan s
 			return net.ErrClosed
 		case heldUp > 0 && base.GiveBackIfSilent():
 			return net.ErrClosed
-		case heldUp-excused >= grace || sinceClose >= grace && !settled:
+		case age >= sparedUntil && (heldUp-excused >= grace || sinceClose >= grace && !settled):
 			return errInTheWay
 		case age >= grace && l.handshakes.Load() > maxHandshakes/2:
 			return errCrowded

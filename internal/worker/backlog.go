@@ -32,6 +32,9 @@ func timeLeft(deadline time.Time) time.Duration {
 
 // keep adds p to the backlog.
 func (s *socket) keep(p []byte) {
+	if len(s.unflushed) == 0 {
+		s.flushedAt = time.Since(processStart)
+	}
 	s.unflushed = append(s.unflushed, p...)
 	s.resetOnExit()
 }

@@ -54,6 +54,8 @@ type Conn struct {
 	askedAt     time.Duration // when it last did, likewise since epoch; zero if never
 	keptForStay int           // output that has joined the backlog so that a Stay could end
 
+	ownKeepAlives *keepAlives // the application's, while a handshake's client is probed (unheard.go)
+
 	readDeadline, writeDeadline time.Time
 	allowed                     time.Duration // how long the deadline gives the current Write
 }

@@ -9,30 +9,56 @@ import (
 	"github.com/tidewater/relay/internal/poll"
 )
 
-// A Write that a move takes over returns early, with its bytes in this process. With no move the application would still
-// be in it, and so would not exit. That wait is paid back where a server learns that it may exit: in its listener's
-// Close, and in the Accept that then fails. A conn's Close never pays it, since one goroutine may close many.
+// A Write that is parked, or that a move takes over, returns early, with its bytes in this process. On net.Listen the application
+// would still be in it, and so would not exit. That wait is paid back where a server learns that it may exit: in its listener's
+// Close, and in the Accept that then fails. A conn's Close pays it only once one of those has returned, since one goroutine may close many.
 
 // clientLook is how late a closed listener may notice that such a wait is over.
 const clientLook = 20 * time.Millisecond
 
-// holdsUpExit reports whether a Write that a move took over would still be waiting. A later Write with no deadline does
+// holdsUpExit reports whether such a Write would still be waiting. A later Write with no deadline does
 // that waiting itself. One that the application would have ended by Close looks like any other, hence maxStall.
 func (s *socket) holdsUpExit() bool {
 	if len(s.unflushed) == 0 || !s.owesOutput() || len(s.writing) > 0 && s.conn != nil && s.conn.allowed == forever {
 		return false
 	}
-	return s.patience > 0 && time.Since(processStart)-s.flushedAt < min(s.patience, maxStall)
+	stalled := time.Since(processStart) - s.flushedAt
+	if s.patience == 0 { // it was parked, unless it is only a layer's last words
+		return s.ownLinger != nil && s.search.owed > 0 && stalled < s.listener.config.stall()
+	}
+	return stalled < min(s.patience, maxStall)
+}
+
+// noteFlushed is for n bytes of the backlog, which the kernel has taken.
+func (s *socket) noteFlushed(n int) {
+	if s.flushedAt = time.Since(processStart); s.search != nil {
+		s.search.owed -= n
+	}
 }
 
 // reviewBacklog is the part of review that counts a socket which holds up the exit.
 func (s *socket) reviewBacklog(h *search) {
-	if h.writing || !s.holdsUpExit() {
+	if h.owed = len(s.unflushed); h.writing || !s.holdsUpExit() {
 		return
 	}
 	h.writing = true
 	s.listener.countWrites(1)
 	go s.awaitWrite(h)
+}
+
+// awaitLastWrites is the wait of a conn's Close, if its listener has already let the application go.
+func (s *socket) awaitLastWrites() {
+	for _, m := range s.members() {
+		for m.search != nil && m.search.writing && s.listener.leavesWritesToConns() {
+			m.vacated.Wait()
+		}
+	}
+}
+
+func (l *Listener) leavesWritesToConns() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.released && !l.delegated
 }
 
 // awaitWrite polls, since the time ends that wait as well as every kind of input and output. It takes mu.

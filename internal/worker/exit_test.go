@@ -55,10 +55,19 @@ func leave(how string) {
 	case "backlog":
 		c.Park(func() {})
 		must(errors.Join(write(c, download()), ln.Close(), c.Handoff(nil)))
-	case "closed backlog":
+	case "closed backlog", "open backlog", "late backlog", "listener open":
 		_, err := io.ReadFull(c, make([]byte, 3))
+		must(err)
 		c.Park(func() {})
-		must(errors.Join(err, write(c, download()), c.Close(), ln.Close()))
+		send := func() error { return write(c, download()) }
+		for _, step := range map[string][]func() error{
+			"closed backlog": {send, c.Close, ln.Close},
+			"open backlog":   {send, ln.Close},
+			"late backlog":   {ln.Close, send, c.Close},
+			"listener open":  {send, c.Close},
+		}[how] {
+			must(step())
+		}
 	case "unaccepted":
 		_ = ln.Close()
 	}

@@ -73,3 +73,11 @@ func IdleLimit(c net.Conn) time.Duration {
 
 // Descriptor lets a test set an option behind the library's back.
 func Descriptor(c net.Conn) int { return c.(*Conn).socket.fd }
+
+// AwaitsWrites reports whether a closed listener has found a backlog to wait for.
+func AwaitsWrites(ln net.Listener) bool {
+	l := inner(ln)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.writes > 0
+}

@@ -34,6 +34,7 @@ type search struct {
 	wait    wait
 	offered bool // it has had its head start
 	writing bool // it counts among its listener's writes (exit.go)
+	owed    int  // of the backlog at its last review. Later output is not waited for, or a client that always lags would keep Close for ever
 }
 
 // review must be called when anything that waitsFor looks at has changed.

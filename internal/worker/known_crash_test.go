@@ -36,9 +36,10 @@ func TestAllThatACrashedWorkerHadWrittenIsDelivered(t *testing.T) {
 	}
 }
 
-func TestAParkedBacklogOutlivesAnExitWithoutRetire(t *testing.T) {
+// The library cannot tell such an exit from a crash.
+func TestAParkedBacklogOutlivesAnExitWithTheListenerOpen(t *testing.T) {
 	bug := testkit.KnownBug(t, "V13b")
-	_, worker, client, step := startLeaver(t, "closed backlog")
+	_, worker, client, step := startLeaver(t, "listener open")
 	check(t, client.tcp.SetReadBuffer(128<<10))
 	step()
 	exited := background(worker.Wait)

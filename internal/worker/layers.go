@@ -36,6 +36,8 @@ type Base interface {
 	HeldUp() time.Duration
 	Awaited() bool
 	GiveUp()
+	// Unheard returns how long a handshake's client has been out of reach, or zero if it is not. The first call begins to probe it.
+	Unheard() time.Duration
 
 	// Withhold says that the application does not have the connection, until release is called.
 	// Meanwhile the listener's Close waits for it, and Handoff does not. closing is closed at that Close.

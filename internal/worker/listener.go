@@ -81,7 +81,8 @@ type Listener struct {
 	cutOffAt time.Time      // when a connection last ended as it arrived
 	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
 
-	writes    int  // that moves took over, and that hold up its exit (exit.go)
+	writes    int  // that returned early, and hold up its exit (exit.go)
+	released  bool // Close has returned, or Accept has failed
 	delegated bool // see DelegateBacklogs
 }
 
@@ -194,6 +195,7 @@ func (l *Listener) next() *socket {
 			return s
 		}
 	}
+	l.released = true
 	return nil
 }
 

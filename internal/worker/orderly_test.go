@@ -250,3 +250,43 @@ func TestCloseWaitsNoLongerThanTheWriteWouldHave(t *testing.T) {
 		wantError(t, s.a.Close(), net.ErrClosed)
 	})
 }
+
+func TestAnOrderlyExitLosesNoParkedBacklog(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"closed backlog", "open backlog", "late backlog"} {
+		t.Run(how, func(t *testing.T) {
+			_, process, client, step := startLeaver(t, how)
+			check(t, client.tcp.SetReadBuffer(128<<10))
+			step()
+			want := download()
+			expect(t, client, want[:1])
+			exited := background(process.Wait)
+			notYet(t, exited)
+			if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, want[1:]) {
+				t.Fatalf("the client got %d bytes of %d, and %v", len(got)+1, len(want), err)
+			}
+			check(t, <-exited)
+		})
+	}
+}
+
+func TestAParkedBacklogDoesNotKeepCloseForEver(t *testing.T) {
+	t.Parallel()
+	t.Run("its client takes nothing", func(t *testing.T) {
+		s := newScene(t, relay.ListenConfig{Linger: 300 * time.Millisecond}).narrow(t)
+		s.server.Park(func() {})
+		check(t, errors.Join(write(s.server, random(orderlySize)), s.a.Close()))
+	})
+	t.Run("its client always lags", func(t *testing.T) {
+		s := newScene(t, relay.ListenConfig{}).narrow(t)
+		s.server.Park(func() {})
+		before := random(orderlySize)
+		check(t, write(s.server, before))
+		closed := beginClose(t, s.a)
+		notYet(t, closed)
+		eventually(t, "Close to count the backlog", func() bool { return worker.AwaitsWrites(s.a) })
+		check(t, write(s.server, random(orderlySize)))
+		expect(t, s.client, before)
+		check(t, errors.Join(<-closed, s.client.SetLinger(0), s.client.Close()))
+	})
+}

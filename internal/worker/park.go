@@ -79,6 +79,7 @@ func (s *socket) wake() {
 
 // dismiss spends the conn. Unless it has handed off, a parked one is woken to find that out.
 func (s *socket) dismiss() {
+	s.conn.stopProbing()
 	if s.conn.waker.WakeAt(never); !s.conn.handedOff {
 		s.wake()
 	}

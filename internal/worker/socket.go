@@ -110,7 +110,7 @@ type socket struct {
 	finSent   bool
 	reading   readCall
 	writing   []byte        // what is left of the current Write
-	flushedAt time.Duration // when the backlog that a move has left last shrank, since processStart
+	flushedAt time.Duration // when the backlog began or last shrank, since processStart
 	broken    error         // why output was lost
 }
 

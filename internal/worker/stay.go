@@ -58,7 +58,10 @@ func (c *Conn) StayForHandshake() (overdue <-chan struct{}, release func()) {
 	_ = c.do("stay", func(*socket) { c.greeting = greeting })
 	stay := c.Stay()
 	return greeting, func() {
-		_ = c.do("stay", func(*socket) { c.greeting = nil })
+		_ = c.do("stay", func(*socket) {
+			c.greeting = nil
+			c.stopProbing()
+		})
 		stay()
 	}
 }

@@ -41,7 +41,7 @@ func (l *Listener) awaitEmpty(ctx context.Context) {
 }
 
 // Close starts no move of a connection that is being served: if that failed, there might be
-// no Accept to come back to. It waits for the others to find a home (home.go), and for the Writes that moves took over (exit.go).
+// no Accept to come back to. It waits for the others to find a home (home.go), and for the Writes that returned early (exit.go).
 func (l *Listener) Close() error {
 	first := l.advance(closingDown)
 	if first {
@@ -56,7 +56,7 @@ func (l *Listener) Close() error {
 	for l.phase != closed || l.holdsUpCloseLocked() {
 		l.changed.Wait()
 	}
-	if !first {
+	if l.released = true; !first {
 		return l.closedError("close")
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -65,7 +64,7 @@ func (c *Conn) write(p []byte) (int, error) {
 		return len(p), nil // all of it is on its way, whatever has happened since
 	}
 	if c.spent() {
-		s.patience = 0 // with no move, Close would have ended the wait
+		s.patience = min(s.patience, 1) // with no move, Close would have ended the wait
 	}
 	return len(p) - left, err
 }
@@ -133,8 +132,8 @@ func (s *socket) flush() bool {
 		return true
 	}
 	owed := len(s.unflushed)
-	if s.unflushed = s.writeSome(s.unflushed); s.patience > 0 && len(s.unflushed) < owed {
-		s.flushedAt = time.Since(processStart)
+	if s.unflushed = s.writeSome(s.unflushed); len(s.unflushed) < owed {
+		s.noteFlushed(owed - len(s.unflushed))
 	}
 	if len(s.unflushed) == 0 {
 		s.patience, s.ahead = 0, false

@@ -152,6 +152,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K18: a silent gateway's window probes never leave](K18-window-probes-with-no-lease.md)
 - [K19d: a repeated SYN-ACK after two failovers (open)](K19d-a-repeat-after-two-failovers.md)
 - [K19f: a stale handshake moved, and its client was prompted](K19f-a-stale-handshake.md)
+- [K19g: an exit blamed a client for a cut](K19g-an-exit-blamed-a-client-for-a-cut.md)
 - [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)
 - [K20: a crashed worker's socket fails a drain](K20-a-crashed-workers-socket.md)
 - [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md)

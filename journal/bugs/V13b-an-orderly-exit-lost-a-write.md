@@ -25,5 +25,28 @@ If a later `Write` with no deadline is blocked, it does the waiting itself, and 
 **Cost.** A client that has stopped reading, and whose last `Write` a move completed, can delay an exit that 0.2.0 made at once.
 Under `relayhttp`, a wrapper with an address of its own cannot be traced to its listener, so it lifts the wait from every closed listener of the process.
 
-**What remains.** A crash loses any backlog, and so does an exit with the listener open, which the library cannot tell from one. A parked connection's own backlog needs `Retire`: its `Write` never waits, so it has no patience to go by.
-A connection that has heard of a move, and writes only after `Close` has returned, is covered by `Accept` alone.
+## Parked connections
+
+The first fix left out a parked connection's own backlog, since its `Write` never waits and so has no patience to go by. A process that wrote 7 MiB, closed the connection and its listener, and exited reset its client.
+
+**The same rule now covers it,** with the patience that a closed connection already had: `Linger`, or 15 minutes without progress. Two things differ.
+
+- A parked connection can be written to for ever, and a client that always lags would never let its backlog reach zero. So the listener waits only for what was owed when it last looked: at its `Close`, and at the connection's.
+- A server may close its listener first, and say goodbye afterwards. No later call is left to wait in but the connection's `Close`. So that waits, once the listener's `Close` has returned or its `Accept` has failed. Until then it never does.
+
+`TestAnOrderlyExitLosesNoParkedBacklog` has the three orders, as processes. The price is that a client which has stopped reading can delay such an exit by 15 minutes, as a blocked `Write` does on `net.Listen`.
+
+## What remains, and why
+
+**This is not fixed:** a crash, and an exit that has told the library nothing. That is an exit with the listener open, or one that writes after the listener's `Close` and never closes that connection. Under `relayhttp` it includes what is written after `Shutdown` has returned.
+
+Go runs no code at `os.Exit` or at the end of `main`, so such an exit is a crash to the library. The bytes would have to be outside the process before `Write` returns. These are the places.
+
+| place | verdict |
+|---|---|
+| The socket's own queue | A worker has no privilege, and `wmem_max` is 208 KiB on Debian, far below the 8 MiB that `Write` accepts. It would also end `Backlog`'s use as back-pressure. |
+| Nowhere: `Write` waits | That is `net.Listen`. A parked `Write` is promised not to wait, and a move would stall behind a client that does not read. |
+| Shared memory, with the socket, held by the agent | It would work, for crashes too, and was not built. The agent would hold two descriptors for each lagging client, of the 20,000 that it has, and each backlog would begin with a message to it. It does nothing while the agent is stopped. |
+
+**A loss never looks like a clean end.** Before a `Write` that leaves a backlog returns, `keep` sets `SO_LINGER` to zero, and it is put back only when the kernel has the last byte. The option travels with the socket. So the kernel resets the client however the process ends.
+The one backlog without it is a layer's last words, after which all the application's bytes are in the kernel. Both tests in `known_crash_test.go` demand `ECONNRESET`.
