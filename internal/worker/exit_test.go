@@ -54,7 +54,7 @@ func leave(how string) {
 		must(errors.Join(err, ln.Close(), c.Handoff(p[:1])))
 	case "backlog":
 		c.Park(func() {})
-		must(errors.Join(write(c, download()), ln.Close(), c.Handoff(nil)))
+		must(errors.Join(ln.Close(), write(c, download()), c.Handoff(nil))) // Close would wait for an earlier Write
 	case "closed backlog", "open backlog", "late backlog", "listener open":
 		_, err := io.ReadFull(c, make([]byte, 3))
 		must(err)

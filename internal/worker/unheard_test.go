@@ -45,6 +45,7 @@ func TestAnExitHurriesNoHandshakeThatACutOrAFullLinkHasDelayed(t *testing.T) {
 				}()
 			}
 			client := pile{}.greet(t, f.Dial(ln))
+			check(t, client.tcp.SetKeepAlive(false)) // a socket that is bound to no link would not get those
 			client.say(t, "GET / HTTP/1.1\r\nHost: a\r\n")
 			server := <-inner.conns
 			bind := func(link int) {
