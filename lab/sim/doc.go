@@ -2,14 +2,14 @@
 // from one seed, and checks Relay's promises at each step.
 //
 // The code under test is real: handoff.Node and handoff.Recover, failover's Member,
-// Detector and Verdicts, steering.Merge, and placement's Spread and Census. All
+// Planner, Detector and Verdicts, steering.Merge, and placement's Spread and Census. All
 // around it is a model, each file after the code or document that it stands for:
 //
 //	client.go ─> network.go ─> gate.go, lease.go ─> kernel.go ─> worker.go
 //	                ^             ^                     ^            │ link.go
 //	   front.go, detector.go      └───── agent.go, sockets.go ───────┘
 //	                ^                           ^
-//	   store.go, requests.go <───── member.go, operator.go
+//	store.go, requests.go, plans.go <── member.go, planner.go, operator.go
 //
 // A run has three parts. First things break while buckets move: weather.go says
 // which, from faults.go and outages.go. That lasts a second or so, or half a minute

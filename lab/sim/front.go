@@ -27,6 +27,7 @@ type front struct {
 	refused    map[netip.Addr]steering.Peer // in the kernel, which needs no daemon
 	barred     []steering.Peer              // likewise
 
+	planner      *planner
 	detector     *failover.Detector
 	last         failover.Evidence
 	answers      []failover.Answer
@@ -72,6 +73,7 @@ func (f *front) sure() bool {
 func (f *front) see(members fleet.Members) {
 	before := f.members
 	f.members, f.generation = members, f.store.generation
+	f.planner.see(f.store.view())
 	for _, p := range members.Barred() {
 		f.barred = append(without(f.barred, p), p)
 	}

@@ -3,12 +3,12 @@ package sim
 import (
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/testkit/trace"
 )
@@ -22,11 +22,14 @@ type member struct {
 	registration registration
 	admission    handoff.Admission
 	watching     bool // a view is on its way
+	called       bool // and it will say so
+	planner      *planner
 }
 
 func (a *agent) startMember() {
 	m := &member{agent: a, machine: failover.NewMember(failover.Config{Name: a.label, Self: a.self, Buckets: a.layout.Buckets})}
 	a.member = m
+	m.planner = a.newPlanner(placement.Daemon{Addr: a.self.Addr}, a.later, a.reachesStore)
 	m.reviewAdmission()
 	m.watch()
 	m.tick()
@@ -81,6 +84,10 @@ func (m *member) feed(in failover.Input) {
 }
 
 func (m *member) request(r failover.Request) {
+	if q, asks := r.(failover.Review); asks {
+		m.ask(q)
+		return
+	}
 	before, after, answer := m.registration, m.registration, failover.Input(nil)
 	m.call(func(s *store) (err error) {
 		answer, err = s.serve(m.host, r, before)
@@ -123,7 +130,9 @@ func (m *member) watch() {
 			m.watch()
 			return
 		}
-		view := failover.View{Generation: strconv.Itoa(m.store.generation), Stage: m.store.stage, Members: m.store.members}
+		view := m.store.view()
+		view.Called, m.called = m.called, false
+		m.planner.see(view)
 		if m.tracing() {
 			m.logf("%v sees %s", m.host, trace.Describe(view))
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -21,23 +22,27 @@ var (
 
 // call runs f in the store, and then done. After errUnavailable it may have run, or may yet.
 func (p *process) call(f func(*store) error, done func(error)) {
+	p.callStore(p.later, p.reachesStore(), p.storeBackAt()-p.now, f, done)
+}
+
+func (w *world) callStore(later func(time.Duration, func()), reaches bool, backIn time.Duration, f func(*store) error, done func(error)) {
 	err := errUnavailable
-	delay, wait := p.between(0, p.latency), 2*p.latency
-	if p.chance(p.ambiguity) {
-		delay = p.between(0, 200*ms)
+	delay, wait := w.between(0, w.latency), 2*w.latency
+	if w.chance(w.ambiguity) {
+		delay = w.between(0, 200*ms)
 	}
-	if p.reachesStore() {
-		p.after(delay, func() { err = f(p.store) })
+	if reaches {
+		w.after(delay, func() { err = f(w.store) })
 	} else {
-		wait += min(p.storeBackAt()-p.now, p.between(0, requestTimeout))
+		wait += min(backIn, w.between(0, requestTimeout))
 	}
-	p.later(wait, func() {
-		if !errors.Is(err, errUnavailable) && !p.chance(p.ambiguity) {
+	later(wait, func() {
+		if !errors.Is(err, errUnavailable) && !w.chance(w.ambiguity) {
 			done(err)
 			return
 		}
-		p.activity[StoreFailures]++
-		p.later(p.between(0, 50*ms), func() { done(errUnavailable) })
+		w.activity[StoreFailures]++
+		later(w.between(0, 50*ms), func() { done(errUnavailable) })
 	})
 }
 
@@ -65,35 +70,13 @@ func (s *store) serve(h *host, request failover.Request, t registration) (failov
 		}
 	case failover.Write:
 		return failover.Done{}, s.write(h, r, t)
-	case failover.ReadCensus:
-		if s.stage == fleet.Restoring && len(s.members.Skipped()) == 0 {
-			return nil, errRestoring
-		}
-		return r.Answer(s.census(), s.revision), nil
-	case failover.ReadFailed:
-		c := s.census()
-		c.Holdings = slices.DeleteFunc(slices.Clone(c.Holdings), func(h steering.Holdings) bool {
-			g, _ := c.Members.At(h.Owner.Addr)
-			return g.Unheard == 0 && g.Bypassed == 0 && !c.Members.IsDead(h.Owner)
-		})
-		return failover.Looked{Census: c}, nil
-	case failover.Forget:
-		s.forget(r.Owner)
 	case failover.Acknowledge:
 		if dead := s.holdingsOf(r.Owner); len(dead.Commits) > 0 {
 			dead.Commits = slices.DeleteFunc(slices.Clone(dead.Commits), func(c steering.Commit) bool { return c.Target == h.self })
 			s.putHoldings(dead)
 		}
 	case failover.DropCommits:
-		s.putCommits(slices.DeleteFunc(slices.Clone(s.members.Commits), func(c steering.Commit) bool { return slices.Contains(r.Commits, c) }))
-	case failover.Bypass:
-		if s.gateway(s.machineAt(r.From.Addr)) != r.From {
-			return nil, errConflict
-		}
-		s.activity[Bypasses]++
-		s.putGateway(r.To)
-	case failover.EndAdoption:
-		s.endAdoption()
+		s.dropCommits(r.Commits)
 	}
 	return failover.Done{}, nil
 }
@@ -122,11 +105,7 @@ func (s *store) join(h *host, j failover.Join) (failover.Input, error) {
 }
 
 func (s *store) write(h *host, w failover.Write, t registration) error {
-	rivals := s.successionRevision
-	if w.Share {
-		rivals = s.standInRevision
-	}
-	if t != s.registrationOf(h) || w.Census != 0 && rivals > w.Census {
+	if t != s.registrationOf(h) || w.Census != 0 && s.successionRevision > w.Census {
 		return errConflict
 	}
 	if w.Gateway != nil && t.gateway.Returning && !w.Gateway.Returning && s.stage != fleet.Whole {
@@ -135,11 +114,6 @@ func (s *store) write(h *host, w failover.Write, t registration) error {
 	if w.Gateway != nil {
 		s.putGateway(*w.Gateway)
 	}
-	if s.putHoldings(w.Holdings); w.Census != 0 {
-		if s.successionRevision = s.revision; !w.Share {
-			s.standInRevision = s.revision
-		}
-		s.activity[Inheritances]++
-	}
+	s.putHoldings(w.Holdings)
 	return nil
 }

@@ -16,6 +16,7 @@ func (s *store) wipe() {
 	s.stage, s.holdings, s.floor = fleet.Restoring, nil, s.frontsFloor()
 	clear(s.holdingsRevision)
 	clear(s.reports)
+	s.token, s.settledAt, s.stageRevision = nil, 0, s.revision
 	s.members.Commits, s.steered = nil, map[steering.Bucket]netip.Addr{}
 	for _, f := range s.fronts {
 		s.addCommits(f.members.Commits)
@@ -64,7 +65,7 @@ func (s *store) endRestoring(generation int) {
 	default:
 		s.logf("store: the adoption begins")
 		s.stage, s.floor = fleet.Adopting, max(s.floor, s.frontsFloor())
-		s.notifyMembers()
+		s.stageChanged()
 	}
 }
 
@@ -88,6 +89,15 @@ func (s *store) endAdoption() {
 	if s.stage == fleet.Adopting {
 		s.logf("store: whole again")
 		s.stage = fleet.Whole
-		s.notifyMembers()
+		s.stageChanged()
 	}
+}
+
+func (s *store) stageChanged() {
+	s.revision++
+	s.stageRevision = s.revision
+	for _, f := range s.fronts {
+		f.notify(steering.Holdings{}, s.revision)
+	}
+	s.notifyMembers()
 }

@@ -28,6 +28,7 @@ var floors = Activity{
 	WorkerCrashes: 300, Retirements: 300, PowerLosses: 220, FalseDeaths: 14, DeathsBeforeCommit: 40, Inheritances: 300, Drains: 380,
 	OldSnapshots: 20, Confirmations: 2, MovedEnded: 10, Wipes: 290, Relistings: 150, MovedHandshakes: 160, FinishedHandshakes: 8,
 	Unhearings: 250, Returns: 170, Bypasses: 3, Copies: 3800, Forgeries: 1600, OperatorsWords: 8, NewClients: 45, StallChecks: 800, StillRuns: 7,
+	OvertakenPlans: 80, AbandonedPlans: 60, UntakenShares: 20,
 }
 
 // maxFailures is how many failing schedules are enough to stop at.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -35,14 +36,21 @@ type store struct {
 	// When each key was last written.
 	gatewayRevision    map[string]int64
 	holdingsRevision   map[steering.Peer]int64
-	successionRevision int64 // or any gateway's
-	standInRevision    int64 // likewise
+	successionRevision int64
+	stageRevision      int64
+	reportRevision     int64
+
+	token     *failover.Plan // whose shares may be stored
+	settledAt int64
 }
 
 func (w *world) openStore() {
 	s := &store{world: w, generation: 1, reports: make([]report, len(w.fronts)), gatewayRevision: map[string]int64{}, holdingsRevision: map[steering.Peer]int64{}}
 	if w.store = s; w.Seed%8 != 0 { // the rest wait as if for old gates
 		s.members.Versions = version.Newest()
+	}
+	for _, f := range w.fronts {
+		s.members.Fronts = append(s.members.Fronts, fleet.Front{Name: f.String(), Addr: f.addr(), Mode: fleet.Serving})
 	}
 	var owners []steering.Peer
 	for _, m := range w.machines {
@@ -67,7 +75,7 @@ func (s *store) gateway(m *machine) fleet.Gateway {
 func (s *store) putGateway(g fleet.Gateway) {
 	s.logf("store: %s.%d is %s and %s (unheard=%d returning=%t)", g.Name, g.Incarnation, g.Life, g.Mode, g.Unheard, g.Returning)
 	s.revision++
-	s.gatewayRevision[g.Name], s.successionRevision, s.standInRevision = s.revision, s.revision, s.revision
+	s.gatewayRevision[g.Name] = s.revision
 	s.members.Gateways = slices.Clone(s.members.Gateways)
 	s.members.Gateways[slices.IndexFunc(s.members.Gateways, func(old fleet.Gateway) bool { return old.Name == g.Name })] = g
 	for _, f := range s.fronts {

@@ -112,6 +112,7 @@ func (w *world) build() {
 	for i := range max(w.sharedHosts, 1+w.dice.IntN(maxFronts)) {
 		f := &front{world: w, index: i, table: make([]steerage, w.layout.Buckets), detector: failover.NewDetector(w.grace)}
 		f.refused = map[netip.Addr]steering.Peer{}
+		f.startPlanner()
 		w.fronts = append(w.fronts, f)
 		w.after(w.between(0, failover.Round), f.round)
 	}

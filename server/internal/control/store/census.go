@@ -3,18 +3,14 @@ package store
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
-	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // Census reads the whole fleet at one revision, and returns that too. In a
-// large fleet it is megabytes, so ask Failed first. While gateways are missing it
+// large fleet it is megabytes, so it is for planners. While gateways are missing it
 // returns ErrRestoring, unless they are skipped.
 func (s *Store) Census(ctx context.Context, buckets uint32) (c placement.Census, revision int64, err error) {
 	if stage, err := s.Stage(ctx); err != nil {
@@ -48,27 +44,4 @@ func (s *Store) Census(ctx context.Context, buckets uint32) (c placement.Census,
 	}
 	c.Holdings, err = holdingsIn(results(resp, 1), results(resp, 4), buckets)
 	return c, resp.Header.Revision, err
-}
-
-// Failed returns a census that has only the members, and the holdings of the unheard, the bypassed and the dead.
-func (s *Store) Failed(ctx context.Context, buckets uint32) (c placement.Census, err error) {
-	resp, err := s.txn(ctx, nil, getPrefix(gatewaysPrefix), getPrefix(removedPrefix), getPrefix(basesPrefix, clientv3.WithKeysOnly()))
-	if err != nil {
-		return c, err
-	}
-	if c.Members, err = withMembers(fleet.Members{}, slices.Concat(results(resp, 0), results(resp, 1))); err != nil {
-		return c, err
-	}
-	for _, kv := range results(resp, 2) {
-		owner, err := baseOwner(kv.Key)
-		if g, _ := c.Members.At(owner.Addr); err == nil && (g.Unheard != 0 || g.Bypassed != 0 || c.Members.IsDead(owner)) {
-			var h steering.Holdings
-			h, err = s.Holdings(ctx, owner, buckets)
-			c.Holdings = append(c.Holdings, h)
-		}
-		if err != nil {
-			return c, err
-		}
-	}
-	return c, nil
 }

@@ -141,10 +141,6 @@ func (e *etcd) publish(t *store.Registration, h steering.Holdings) error {
 	return t.Write(e.ctx, failover.Write{Holdings: h})
 }
 
-func (e *etcd) inherit(t *store.Registration, census int64) error {
-	return t.Write(e.ctx, failover.Write{Holdings: t.Holdings, Census: census})
-}
-
 func (e *etcd) setMode(t *store.Registration, mode fleet.Mode) error {
 	g := t.Gateway
 	g.Mode = mode

@@ -25,6 +25,7 @@ type Update struct {
 	Stamp          Stamp               // of their last change
 	MembersChanged bool                // or the stage or the generation
 	Holdings       []steering.Holdings // all of them at first, and then mostly just the claims that are new
+	Called         []steering.Peer     // by a planner
 	Barrier        bool                // somebody waits to hear that this is applied
 }
 
@@ -171,7 +172,7 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue, changes ...*m
 	if err := cmp.Or(badBase, badClaims); err != nil {
 		return err
 	}
-	u.Holdings = append(whole, added...)
+	u.Holdings, u.Called = append(whole, added...), calledIn(kvs)
 	f.members, f.revision, f.changed = u.Members, revision, u.Changed
 	for _, kv := range kvs {
 		if isStamp(kv) && kv.ModRevision == u.Changed {

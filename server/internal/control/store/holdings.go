@@ -109,6 +109,15 @@ func holdingsIn(bases, changes []*mvccpb.KeyValue, buckets uint32) ([]steering.H
 	return all, err
 }
 
+// logIn returns one owner's holdings, which may be nothing, and how they are stored.
+func logIn(owner steering.Peer, base, changes []*mvccpb.KeyValue, buckets uint32) (steering.Holdings, holdingsLog, error) {
+	stored, err := holdingsIn(base, changes, buckets)
+	if len(stored) == 0 {
+		return steering.Holdings{Owner: owner}, holdingsLog{owner: owner}, err
+	}
+	return stored[0], holdingsLog{owner, base[0].ModRevision, len(changes)}, err
+}
+
 // decodeHoldings decodes those of kvs that are under prefix.
 func decodeHoldings(kvs []*mvccpb.KeyValue, prefix string, buckets uint32) (all []steering.Holdings, _ error) {
 	for _, kv := range kvs {
@@ -132,11 +141,8 @@ func (s *Store) Holdings(ctx context.Context, owner steering.Peer, buckets uint3
 	if err != nil {
 		return steering.Holdings{}, err
 	}
-	stored, err := holdingsIn(results(resp, 0), results(resp, 1), buckets)
-	if len(stored) == 0 {
-		return steering.Holdings{Owner: owner}, err
-	}
-	return stored[0], nil
+	h, _, err := logIn(owner, results(resp, 0), results(resp, 1), buckets)
+	return h, err
 }
 
 // Forget deletes the holdings of a dead owner whose every claim has been beaten.

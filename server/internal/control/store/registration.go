@@ -70,18 +70,13 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 	if err != nil {
 		return nil, err
 	}
-	t := &Registration{store: s.In(resp.generation), Holdings: steering.Holdings{Owner: self}, log: holdingsLog{owner: self}}
+	t := &Registration{store: s.In(resp.generation)}
 	for _, kv := range results(resp, 1) {
 		t.gatewayRevision = kv.ModRevision
 	}
-	stored, err := holdingsIn(results(resp, 3), results(resp, 4), buckets)
-	if err != nil {
+	if t.Holdings, t.log, err = logIn(self, results(resp, 3), results(resp, 4), buckets); err != nil {
 		return nil, err
 	}
-	if len(stored) > 0 {
-		t.Holdings, t.log = stored[0], holdingsLog{self, results(resp, 3)[0].ModRevision, len(results(resp, 4))}
-	}
-
 	named, known := members.Named(name)
 	for _, here := range members.Gateways {
 		if here.Addr != self.Addr || here.Name == name {
@@ -126,7 +121,40 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 	if named.Incarnation == fleet.NeverBooted {
 		return t, t.firstBoot(ctx, named.Peer, buckets)
 	}
-	return t, t.putGateway(ctx, t.Gateway, t.conditions(), clientv3.OpDelete(removedKey(t.Gateway)))
+	ops := []clientv3.Op{clientv3.OpDelete(removedKey(t.Gateway))}
+	if named.Mode == fleet.Drained && known {
+		if ops, err = t.forgetIfEmpty(ctx, named.Peer, buckets, ops); err != nil {
+			return nil, err
+		}
+	}
+	return t, t.putGateway(ctx, t.Gateway, t.conditions(), ops...)
+}
+
+// forgetIfEmpty adds to ops the deletion of an earlier incarnation's holdings. A planner would else read a census at each reboot of a roll.
+func (t *Registration) forgetIfEmpty(ctx context.Context, earlier steering.Peer, buckets uint32, ops []clientv3.Op) ([]clientv3.Op, error) {
+	resp, err := t.store.txn(ctx, nil, getHoldings(earlier)...)
+	if err != nil {
+		return nil, err
+	}
+	h, log, err := logIn(earlier, results(resp, 0), results(resp, 1), buckets)
+	if len(h.Claims)+len(h.Inherited)+len(h.Intents)+len(h.Commits) == 0 {
+		ops = append(ops, clientv3.OpTxn(log.unchanged(), deleteHoldings(earlier), nil))
+	}
+	return ops, err
+}
+
+// TakeShares spares a Join, which reads every member, if nothing has changed but that planners have added inherited claims.
+func (t *Registration) TakeShares(ctx context.Context, buckets uint32) (taken bool, _ error) {
+	resp, err := t.store.txn(ctx, []clientv3.Cmp{unchanged(gatewaysPrefix+t.Gateway.Name, t.gatewayRevision)}, getHoldings(t.log.owner)...)
+	if err != nil {
+		return false, err
+	}
+	h, log, err := logIn(t.log.owner, results(resp, 0), results(resp, 1), buckets)
+	if c := h.Since(t.Holdings); err != nil || c.Removed.Len() > 0 || len(c.Added.Inherited) == 0 || c.Added.Len() > len(c.Added.Inherited) {
+		return false, err
+	}
+	t.Holdings, t.log = h, log
+	return true, nil
 }
 
 func (t *Registration) enroll(ctx context.Context, h steering.Holdings, more ...clientv3.Op) error {
@@ -150,13 +178,8 @@ func (t *Registration) firstBoot(ctx context.Context, neverBooted steering.Peer,
 // Write stores the gateway's holdings, and perhaps its record. A roll may have locked it out of a new mode.
 func (t *Registration) Write(ctx context.Context, w failover.Write) error {
 	conditions := t.conditions()
-	var ops []clientv3.Op
 	if w.Census != 0 {
-		rivals := standInKey
-		if ops = append(ops, clientv3.OpPut(successionKey, t.Gateway.Name)); !w.Share {
-			rivals, ops = successionKey, append(ops, clientv3.OpPut(standInKey, t.Gateway.Name))
-		}
-		conditions = append(conditions, unchangedSince(gatewaysPrefix, w.Census), clientv3.Compare(clientv3.ModRevision(rivals), "<", w.Census+1))
+		conditions = append(conditions, noInheritanceSince(w.Census))
 	}
 	if w.Gateway != nil && t.Gateway.Mode == fleet.Drained && w.Gateway.Mode != fleet.Drained {
 		free, err := t.store.checkLockout(ctx, t.Gateway.Name)
@@ -165,10 +188,10 @@ func (t *Registration) Write(ctx context.Context, w failover.Write) error {
 		}
 		conditions = append(conditions, free)
 	}
-	return t.publish(ctx, w.Gateway, w.Holdings, conditions, ops...)
+	return t.publish(ctx, w.Gateway, w.Holdings, conditions)
 }
 
-// Check returns ErrConflict if anybody else has changed the gateway's record.
+// Check returns ErrConflict if anybody else has changed the gateway's record or holdings.
 func (t *Registration) Check(ctx context.Context) error {
 	_, err := t.store.txn(ctx, t.conditions())
 	return err

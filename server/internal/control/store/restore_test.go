@@ -95,7 +95,9 @@ func TestNobodyInheritsWhileAGatewayIsMissing(t *testing.T) {
 	e.check(err)
 	census.Present = []string{"gw1"}
 	census.Members.Gateways[0].Returning = false
-	claims := census.Inheritance(census.Ownerships(buckets), nil, peer(1, 8), false).Claims
+	dealer := census.NewDealer(census.Ownerships(buckets), nil)
+	dealer.DealOrphans(nil)
+	claims := dealer.Shares[0].Claims
 	if len(claims) != buckets-1 || claims[0].Epoch <= 50 || census.Adopted(census.Ownerships(buckets)) {
 		t.Fatalf("gw1 would adopt %v", claims)
 	}

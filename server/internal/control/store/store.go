@@ -8,6 +8,7 @@
 //	/relay/steering/stamp                      random; new with each write under steering/, but for those under members/
 //	/relay/steering/members/stamp              and with each of those
 //	/relay/steering/members/stage              after a loss: how far they are restored
+//	/relay/steering/members/called             the gateways for which a planner last had a share or a commit
 //	/relay/steering/members/balancing          present while automatic balancing is on
 //	/relay/steering/members/rolling            "yes" until a roll ends, and then empty; "lost" if its record was
 //	/relay/steering/members/roll-timeout       of the last roll's lock, in nanoseconds; after a loss, the longest remembered
@@ -20,7 +21,7 @@
 //	/relay/steering/members/former/ADDR/N      the front there was removed when its key had serial N
 //	/relay/steering/members/ended/GENERATION   it came before this one
 //	/relay/steering/members/missed/ADDR        an operator has drained that host, whose disk may lack the order
-//	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation alone
+//	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation; a planner may add inherited claims
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
 //	/relay/steering/barrier                    fronts answer a write to it in progress/
@@ -30,8 +31,9 @@
 //	/relay/present/NAME                        leased: the gateway's agent is in touch, or a client has proved that it serves
 //	/relay/sightings/NAME/BY                   written each time that BY's agent knows that NAME lives, though unheard
 //	/relay/hearsay/NAME                        leased: it seems to serve, by a sign that anybody can forge
-//	/relay/succession                          written with every inheritance
-//	/relay/stand-in                            and with each that is not just its gateway's own share
+//	/relay/succession                          a plan's token, written again with each of its shares
+//	/relay/stand-in                            the same, for agents of wire version 3
+//	/relay/planned                             the revision of the last census that left a planner nothing to do, or -1
 //	/relay/steered/ADDR                        after a loss: the buckets that a front steered to that skipped gateway
 //	/relay/missed/ADDR                         like members/missed/ADDR; only read and deleted
 //	/relay/roll/record                         the hook and the gateways of a roll that has not ended
@@ -85,7 +87,8 @@ const (
 	sightingsPrefix  = root + "sightings/"
 	witnessedPrefix  = root + "witnessed/"
 	successionKey    = root + "succession"
-	standInKey       = root + "stand-in"
+	plannedKey       = root + "planned"
+	calledKey        = membersPrefix + "called"
 	steeredPrefix    = root + "steered/"
 	missedPrefix     = membersPrefix + "missed/"
 	oldMissedPrefix  = root + "missed/"
@@ -109,7 +112,7 @@ func unchanged(key string, revision int64) clientv3.Cmp {
 
 // unchangedSince holds if no key under prefix has been written after revision.
 func unchangedSince(prefix string, revision int64) clientv3.Cmp {
-	return clientv3.Compare(clientv3.ModRevision(prefix), "<", revision+1).WithPrefix()
+	return notAfter(prefix, revision).WithPrefix()
 }
 
 func getPrefix(prefix string, options ...clientv3.OpOption) clientv3.Op {

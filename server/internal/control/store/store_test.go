@@ -75,23 +75,6 @@ func TestNoWriteLandsAfterALaterOneOrAfterDeath(t *testing.T) {
 	e.expect(err, store.ErrNameTaken)
 }
 
-func TestACensusIsGoodForOneInheritance(t *testing.T) {
-	e, gw1, gw2 := startFleet(t)
-	census := func() int64 {
-		_, revision, err := e.Census(e.ctx, buckets)
-		e.check(err)
-		return revision
-	}
-	shared := census()
-	e.check(e.inherit(gw1, shared))
-	e.expect(e.inherit(gw2, shared), store.ErrConflict)
-
-	outdated := census()
-	e.check(e.setMode(gw1, fleet.Draining))
-	e.expect(e.inherit(gw2, outdated), store.ErrConflict)
-	e.check(e.inherit(gw2, census()))
-}
-
 func TestAFollowerMissesNothingAcrossARestart(t *testing.T) {
 	e, gw1, _ := startFleet(t)
 	await := e.follow()

@@ -96,11 +96,6 @@ func (s *Store) Record(ctx context.Context, v failover.Verdict, e failover.Evide
 	return s.In(Generation(e.Generation)).replace(ctx, v.From, v.To, conditions...)
 }
 
-// Bypass returns ErrConflict if the gateway's record has changed.
-func (s *Store) Bypass(ctx context.Context, b failover.Bypass) error {
-	return s.replace(ctx, b.From, b.To)
-}
-
 // DeclareDead is the operator's word that g's host is off. It returns ErrConflict
 // if g's record has changed, or it is present. Hearsay does not outrank the operator.
 func (s *Store) DeclareDead(ctx context.Context, g fleet.Gateway) error {

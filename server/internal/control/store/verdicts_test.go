@@ -38,9 +38,8 @@ func TestAGatewayCannotMissItsMark(t *testing.T) {
 	e.expect(gw1.Check(e.ctx), store.ErrConflict)
 	e.expect(e.publish(gw1, gw1.Holdings), store.ErrConflict)
 
-	failed, err := e.Failed(e.ctx, buckets)
-	if e.check(err); len(failed.Holdings) != 1 || failed.Holdings[0].Owner != gw1.Gateway.Peer {
-		t.Errorf("the failed are %+v", failed.Holdings)
+	if g, err := e.Glance(e.ctx); err != nil || g.FailedAt <= g.SettledAt {
+		t.Errorf("a planner would see %+v: %v", g, err)
 	}
 }
 

@@ -32,6 +32,7 @@ var callers = map[string]fleet.Roles{
 	Balancer_Current_FullMethodName: gateways,
 	Balancer_Reserve_FullMethodName: gateways,
 	Balancer_PassOn_FullMethodName:  gateways,
+	Planner_Review_FullMethodName:   gateways,
 
 	Balancer_Shed_FullMethodName: operators | gateways, // a gateway only to refill itself, which the balancer checks
 

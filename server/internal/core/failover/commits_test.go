@@ -18,8 +18,9 @@ func TestACommitAmongTheMembersIsKeptUntilItsTargetReadsItOrDies(t *testing.T) {
 		c.Members.Gateways = append(c.Members.Gateways, fleet.Gateway{Peer: p, Life: life})
 		c.Members.Commits = append(c.Members.Commits, steering.Commit{Target: p, ID: uint64(i)})
 	}
-	got := ReadCensus{config: Config{Self: c.Members.Gateways[0].Peer}}.Answer(c, 1)
-	if !slices.Equal(got.commits, []handoff.ID{0}) || !slices.Equal(got.spent, c.Members.Commits[:2]) {
-		t.Errorf("it takes %v, and drops %v", got.commits, got.spent)
+	plan := Reading{}.Plan(c, 1, []Review{{Self: c.Members.Gateways[0].Peer}})
+	got := plan.Answers[0]
+	if !slices.Equal(got.Commits, []handoff.ID{0}) || !slices.Equal(got.Spent, c.Members.Commits[:1]) || !slices.Equal(plan.Spent, c.Members.Commits[1:2]) {
+		t.Errorf("it takes %v and drops %v, and the planner drops %v", got.Commits, got.Spent, plan.Spent)
 	}
 }

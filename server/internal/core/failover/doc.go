@@ -10,8 +10,9 @@
 //	  what was taken
 //
 // Each front runs a [Detector], and any of them may store one of the [Verdicts].
-// Each agent runs a [Member], which keeps its gateway's records in the store,
-// inherits the buckets of others, and gives up those that others have inherited.
+// Every daemon runs a [Planner], and the first of those deals out the buckets of the failed.
+// Each agent runs a [Member], which keeps its gateway's records in the store, takes
+// the shares that it is dealt, and gives up the buckets that others have inherited.
 //
 // Being unheard is reversible, and a wrong verdict costs nothing: a successor takes
 // new connections, and passes everything else on. Only a death lets it send resets.

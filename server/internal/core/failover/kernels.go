@@ -21,7 +21,7 @@ type Errand struct {
 }
 
 // LongAgo is the age of what a kernel does not remember.
-const LongAgo = never / 2
+const LongAgo = Never / 2
 
 // A WardsReply answers an Errand.
 type WardsReply struct {

@@ -9,8 +9,10 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
+// Never is later than any time.
+const Never = time.Duration(math.MaxInt64)
+
 const (
-	never      = time.Duration(math.MaxInt64)
 	retryAfter = 50 * time.Millisecond
 	checkEvery = 450 * time.Millisecond // just under a whole number of an agent's ticks
 )
@@ -23,7 +25,7 @@ type Config struct {
 }
 
 // A Member is one gateway's dealings with the store. This file keeps its own
-// records true. watch.go says when the fleet needs a look, and review.go acts on one.
+// records true, and review.go asks a planner about the rest of the fleet.
 type Member struct {
 	Config
 	now  time.Duration
@@ -44,13 +46,15 @@ type Member struct {
 	sentAt  time.Duration
 	version uint64 // of the holdings in it
 
-	watch
+	called bool // by a planner, since the last Check was sent
+
+	asking
 	review *review
 }
 
 // NewMember returns a Member that waits for its first View.
 func NewMember(c Config) *Member {
-	return &Member{Config: c, watch: watch{lookAt: never, censusAt: never}}
+	return &Member{Config: c, asking: asking{reviewAt: Never}}
 }
 
 // Step applies an input at time now. It only asks questions of node.
@@ -77,6 +81,8 @@ func (m *Member) next() Request {
 		return Join{m.view.Generation, m.holdings()}
 	case m.review != nil:
 		return m.goOnReviewing()
+	case m.asksFirst && m.mayAsk():
+		return m.ask()
 	case m.wanted != "":
 		// With the claims: once it is drained, others may inherit what it has taken and not yet stored.
 		g := m.record
@@ -85,10 +91,12 @@ func (m *Member) next() Request {
 	case !m.written:
 		return Write{Holdings: m.holdings()}
 	}
-	if read := m.dueRead(); read != nil {
-		return read
-	}
 	switch {
+	case m.called:
+		m.called, m.reviewAt = false, m.now
+		return Check{} // which fails if it has been dealt a share
+	case m.reviewDue():
+		return m.ask()
 	case m.node.WriteDue():
 		return Write{Holdings: m.holdings()}
 	case m.now >= m.checkAt:
@@ -105,15 +113,14 @@ func (m *Member) holdings() (h steering.Holdings) {
 func (w WantMode) apply(m *Member) { m.wanted = w.Mode }
 
 func (v View) apply(m *Member) {
-	before := m.view
-	m.view = v
+	m.view, m.called = v, m.called || v.Called
 	seen, _ := v.Members.Named(m.Name)
 	if seen.Peer == m.Self && seen.Life != fleet.Alive {
 		m.out.Dead = true
 	} else if seen != m.record {
 		m.checkAt = m.now // one of the two is out of date
 	}
-	m.noteChanges(before)
+	m.pause, m.pollAt = shortestPause, min(m.pollAt, m.now+shortestPause)
 	m.tellLiveness()
 }
 
@@ -127,12 +134,11 @@ func (m *Member) tellLiveness() {
 	})
 }
 
-// The stored holdings may have more than the Node knows: its first buckets, or
+// The stored holdings may have more than the Node knows: its first buckets, a planner's share, or
 // the fruit of a write that seemed to fail.
 func (j Joined) apply(m *Member) {
-	if m.record.Peer != m.Self {
-		m.look() // an earlier agent may have missed a failure
-	}
+	// Before any front steers an inherited bucket here, the gate should know whom to send its copies.
+	m.asksFirst = len(j.Holdings.Inherited) > 0
 	m.joined, m.generation, m.written = true, m.request.(Join).Generation, false
 	m.request = nil
 	m.setRecord(j.Gateway)
@@ -141,12 +147,6 @@ func (j Joined) apply(m *Member) {
 }
 
 func (m *Member) setRecord(g fleet.Gateway) {
-	if m.record.Peer == m.Self && g.Mode != m.record.Mode && g.Mode != fleet.Drained {
-		m.look() // it may have become fit to inherit
-	}
-	if m.record.Returning && g.Current() {
-		m.look() // the holdings of the dead may have been kept for it to read
-	}
 	m.record = g
 	m.tellLiveness()
 }
@@ -159,8 +159,6 @@ func (Done) apply(m *Member) {
 		m.wrote(r)
 	case Check:
 		m.proven()
-	case Acknowledge:
-		m.look() // those holdings may now be deleted
 	}
 }
 
@@ -192,15 +190,13 @@ func (m *Member) proven() {
 func (f Failed) apply(m *Member) {
 	switch m.request.(type) {
 	case Check:
-	case ReadFailed:
-		m.lookAt = m.now
-	case ReadCensus:
-		m.censusAt = m.now + m.pause
+	case Review:
+		m.reviewAt, m.pollAt, f.Unanswered = m.now+m.pause, m.now+m.pause, true
 	default:
 		m.joined = false
 	}
 	if m.review != nil {
-		m.censusAt, m.joined = m.now, false
+		m.reviewAt, m.joined = m.now, false
 	}
 	// A read that got no answer has changed nothing. To join again for it would give a slow store more work.
 	m.joined = m.joined && f.Unanswered

@@ -26,11 +26,15 @@ type member struct {
 	seen        fleet.Gateway  // its own record, as of its last Join or Write
 	recordWrite failover.Write // the last that changed that
 	paused      bool           // the store answers nothing
+	whileAsking func()
 	joins       int
+	planner     *failover.Planner
+	dealt       bool // since its last Join
 }
 
 func newMember(t *testing.T, owner int) *member {
 	m := &member{t: t, now: time.Hour, Member: failover.NewMember(failover.Config{Name: "gw2", Self: gw(2), Buckets: 1})}
+	m.planner = failover.NewPlanner(placement.Daemon{Addr: gw(2).Addr})
 	m.node, _ = handoff.Recover(handoff.Config{Self: gw(2), Layout: steering.Layout{Buckets: 1}}, m.now, handoff.Leftovers{})
 	m.store = placement.Census{Members: gateways(2), Present: []string{"gw2"}, Holdings: []steering.Holdings{{Owner: gw(1)}, {Owner: gw(2)}}}
 	m.store.Holdings[owner-1].Claims = []steering.Claim{{Epoch: 1}}
@@ -44,6 +48,11 @@ func (m *member) watch() {
 }
 
 func (m *member) step(in failover.Input) {
+	if v, ok := in.(failover.View); ok {
+		m.planner.See(m.now, v)
+	} else if in == (failover.Tick{}) && m.planner.Due(m.now) {
+		m.plan()
+	}
 	out := m.Step(m.now, m.node, in)
 	for events := out.Events; len(events) > 0; events = events[1:] {
 		for _, action := range m.node.Step(m.now, events[0]) {
@@ -60,6 +69,30 @@ func (m *member) step(in failover.Input) {
 	}
 }
 
+// plan carries one out, as the store would if nothing came between. No other gateway takes its share.
+func (m *member) plan(questions ...failover.Review) *failover.Plan {
+	p := m.planner.Read(m.now, m.Buckets).Plan(m.store, 1, questions)
+	holdingsOf := func(owner steering.Peer) *steering.Holdings {
+		if i := slices.IndexFunc(m.store.Holdings, func(h steering.Holdings) bool { return h.Owner == owner }); i >= 0 {
+			return &m.store.Holdings[i]
+		}
+		m.store.Holdings = append(m.store.Holdings, steering.Holdings{Owner: owner})
+		return &m.store.Holdings[len(m.store.Holdings)-1]
+	}
+	for _, share := range p.Shares {
+		h := holdingsOf(share.To.Peer)
+		h.Inherited, m.dealt = slices.Concat(h.Inherited, share.Claims), m.dealt || h.Owner == gw(2)
+	}
+	for _, b := range p.Bypasses {
+		m.store.Members.Gateways[slices.Index(m.store.Members.Gateways, b.From)] = b.To
+	}
+	for _, owner := range p.Forget {
+		*holdingsOf(owner) = steering.Holdings{Owner: owner}
+	}
+	m.planner.Planned(m.now, p, 1)
+	return p
+}
+
 func (m *member) answer(request failover.Request) failover.Input {
 	record := &m.store.Members.Gateways[1]
 	if m.paused {
@@ -68,22 +101,15 @@ func (m *member) answer(request failover.Request) failover.Input {
 	switch r := request.(type) {
 	case failover.Join:
 		m.joins++
-		m.seen = *record
+		m.seen, m.dealt = *record, false
 		return failover.Joined{Gateway: m.seen, Holdings: m.store.Holdings[1]}
-	case failover.ReadCensus:
-		return r.Answer(m.store, 1)
-	case failover.ReadFailed:
-		return failover.Looked{Census: m.store}
-	case failover.Bypass:
-		m.store.Members.Gateways[slices.Index(m.store.Members.Gateways, r.From)] = r.To
-		return failover.Done{}
-	case failover.Forget:
-		if r.Owner == gw(1) {
-			m.store.Holdings[0] = steering.Holdings{Owner: gw(1)}
+	case failover.Review:
+		if m.whileAsking != nil {
+			m.whileAsking()
 		}
-		return failover.Done{}
+		return m.plan(r).Answers[0]
 	}
-	if *record != m.seen {
+	if *record != m.seen || m.dealt {
 		return failover.Failed{}
 	}
 	if w, writes := request.(failover.Write); writes {
@@ -209,14 +235,19 @@ func TestAfterAWipeAGatewayDoesNotOutbidTheTargetOfItsLostSuccessor(t *testing.T
 
 func TestASuccessorTakesTheShareOfOneThatDoesNot(t *testing.T) {
 	m := newMember(t, 1)
-	m.store.Members, m.store.Present = gateways(3), []string{"gw2", "gw3"}
-	m.store.Members.Gateways[2].Peer = gw(6) // so that the hash chooses gw3
+	m.store.Members, m.store.Present = gateways(3), []string{"gw3"}
 	m.store.Members.Gateways[0].Unheard = 1
 	m.watch()
 	m.run(failover.ResetProof + 2*time.Second)
+	m.store.Present = []string{"gw2", "gw3"}
+	for m.store.Members.Gateways[2].Bypassed == 0 && m.now < time.Hour+8*time.Second {
+		m.run(10 * time.Millisecond)
+	}
+	m.watch()
+	m.run(failover.ResetProof) // gw3 may have taken its share, and be resetting
 	m.expect(steering.Route{})
-	m.run(4 * time.Second)
-	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true, Peer: gw(1).Addr})
+	m.run(2 * time.Second)
+	m.expect(steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: gw(3).Addr})
 }
 
 func TestARestartedSuccessorWaitsOnlyForTheRest(t *testing.T) {

@@ -5,12 +5,14 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
-	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // An Input is something that happened to a Member.
 type Input interface{ apply(*Member) }
+
+// hasCensus reports whether the store can give one.
+func (v View) hasCensus() bool { return v.Stage != fleet.Restoring || len(v.Members.Skipped()) > 0 }
 
 // Inputs that may come at any time.
 type (
@@ -24,17 +26,18 @@ type (
 		Stage      fleet.Stage
 		Members    fleet.Members
 		Age        time.Duration // for one that an earlier agent saw: at least how long ago
+		Called     bool          // a planner has something for this gateway
 	}
 
 	// WantMode asks for a mode to be stored. It is forgotten if a request fails first.
 	WantMode struct{ Mode fleet.Mode }
 )
 
-// A Request is one call to the store. A Member has one under way at most, so
+// A Request is one call to the store, or to a planner. A Member has one under way at most, so
 // no write can undo a later one. Any may be answered by Failed.
 type Request interface{ request() }
 
-// The requests, but for [ReadCensus].
+// The requests, but for [Review].
 type (
 	// Join finds this gateway's records in a generation of the store, or makes them.
 	// If they were lost it puts Holdings back, and marks the gateway as returning.
@@ -49,33 +52,18 @@ type (
 	Write struct {
 		Gateway  *fleet.Gateway
 		Holdings steering.Holdings
-		// Census, if not zero, is the revision of the census that showed new inherited claims.
-		// The write fails if any gateway's record has changed since, or anybody has inherited.
+		// Census, if not zero, is the revision of a census. The write fails if anybody has inherited since.
 		Census int64
-		// Share says that those are this gateway's own share, so it does not matter who else has inherited theirs.
-		Share bool
 	}
 
 	// Check is a linearizable read that changes nothing. It is answered by Done.
 	Check struct{}
-
-	// ReadFailed is answered by Looked, with the holdings of the unheard, the bypassed and the dead only.
-	ReadFailed struct{}
-
-	// Forget deletes the holdings of a dead gateway. It is answered by Done.
-	Forget struct{ Owner steering.Peer }
 
 	// Acknowledge takes the commits that are for this gateway out of a dead one's holdings. It is answered by Done.
 	Acknowledge struct{ Owner steering.Peer }
 
 	// DropCommits deletes some of the commits that drains have left among the members. It is answered by Done.
 	DropCommits struct{ Commits []steering.Commit }
-
-	// Bypass changes another gateway's record, provided that it is still From. It is answered by Done.
-	Bypass Verdict
-
-	// EndAdoption says that every bucket has a living owner again. It is answered by Done.
-	EndAdoption struct{}
 )
 
 // The answers to requests.
@@ -85,9 +73,6 @@ type (
 		Gateway  fleet.Gateway
 		Holdings steering.Holdings
 	}
-
-	// Looked answers ReadFailed.
-	Looked struct{ Census placement.Census }
 
 	// Done says that the request was carried out.
 	Done struct{}
@@ -112,10 +97,6 @@ type Output struct {
 func (Join) request()        {}
 func (Write) request()       {}
 func (Check) request()       {}
-func (ReadFailed) request()  {}
-func (ReadCensus) request()  {}
-func (Forget) request()      {}
+func (Review) request()      {}
 func (Acknowledge) request() {}
 func (DropCommits) request() {}
-func (Bypass) request()      {}
-func (EndAdoption) request() {}

@@ -85,8 +85,9 @@ func (c Census) Holders(buckets []steering.Bucket) map[steering.Bucket][]steerin
 	for _, b := range buckets {
 		found[b] = nil
 	}
+	isDead := remembering(c.Members.IsDead)
 	add := func(claim steering.Claim, p steering.Peer) {
-		if others, wanted := found[claim.Bucket]; wanted && !c.Members.IsDead(p) {
+		if others, wanted := found[claim.Bucket]; wanted && !isDead(p) {
 			found[claim.Bucket] = append(others, Ownership{Owner: p, Epoch: claim.Epoch})
 		}
 	}
@@ -111,6 +112,19 @@ func (c Census) Holders(buckets []steering.Bucket) map[steering.Bucket][]steerin
 		holders[b] = latestFirst(found[b])
 	}
 	return holders
+}
+
+// remembering asks f once for each key. A million buckets have few different answers.
+func remembering[K comparable, V any](f func(K) V) func(K) V {
+	known := map[K]V{}
+	return func(key K) V {
+		v, found := known[key]
+		if !found {
+			v = f(key)
+			known[key] = v
+		}
+		return v
+	}
 }
 
 func latestFirst(all []Ownership) (owners []steering.Peer) {

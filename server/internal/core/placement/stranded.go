@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -45,21 +46,21 @@ func (c Census) Rescue(ownerships []Ownership, silenced []steering.Peer, self st
 	return claims, absent
 }
 
-// Intercept returns the claims with which self ends the moves that a bypassed gateway had planned
-// to it, for the buckets whose stragglers are waiting on others. Those can then follow.
-func (c Census) Intercept(ownerships []Ownership, silenced []steering.Peer, self steering.Peer) (claims []steering.Claim) {
-	if c.Adopting || c.drained(self) {
+// Intercept returns the claims with which their targets end the moves that a bypassed gateway had
+// planned, for the buckets whose stragglers are waiting on others. Those can then follow.
+func (c Census) Intercept(ownerships []Ownership, silenced []steering.Peer) (claims []handoff.Owner) {
+	if c.Adopting {
 		return nil
 	}
 	s := succession{Census: c, silenced: silenced}
 	for _, h := range c.Holdings {
 		for _, b := range h.WithStragglers {
 			t := ownerships[b]
-			if t.Intent.Target != self || h.Owner == t.Owner || c.Members.IsDead(h.Owner) {
+			if t.Intent.Epoch == 0 || h.Owner == t.Owner || c.drained(t.Intent.Target) || c.Members.IsDead(h.Owner) {
 				continue
 			}
 			if g, _ := c.Members.At(t.Owner.Addr); g.Peer == t.Owner && !g.Down() && s.bypassed(g) {
-				claims = append(claims, c.claimAbove(b, t))
+				claims = append(claims, handoff.Owner{Claim: c.claimAbove(b, t), Peer: t.Intent.Target})
 			}
 		}
 	}

@@ -86,14 +86,15 @@ func TestABucketThatItsOwnerWasMovingOnIsTakenByOneGateway(t *testing.T) {
 			names = append(names, g.Name)
 		}
 		var thirds []steering.Claim
-		if slices.Contains(c.Present, "gw3") {
-			thirds = c.Intercept(c.Ownerships(1), c.silenced, gw(3))
+		for _, o := range c.Intercept(c.Ownerships(1), c.silenced) {
+			if o.Peer != gw(3) {
+				t.Errorf("%s: a bystander took %v", name, o)
+			} else if slices.Contains(c.Present, "gw3") {
+				thirds = append(thirds, o.Claim)
+			}
 		}
 		if got := fmt.Sprint(claims, names, thirds); got != test.want {
 			t.Errorf("%s: got %s, want %s", name, got, test.want)
-		}
-		if others := c.Intercept(c.Ownerships(1), c.silenced, gw(4)); len(others) > 0 {
-			t.Errorf("%s: a bystander took %v", name, others)
 		}
 	}
 }

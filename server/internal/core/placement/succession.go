@@ -8,48 +8,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// An Inheritance is what one gateway should now claim. It is only good while the members are
-// unchanged, and nobody else has inherited anything but, if it is a Share, their own.
-type Inheritance struct {
-	Claims []steering.Claim
-	// Share says that the members alone give it every one of those buckets, so no other gateway's share has any.
-	Share   bool
-	Orphans int // how many buckets need a successor, here or elsewhere
-}
-
-// Inheritance returns self's. Once it is late, the first in line also take the shares that others have not.
-//
-// A gateway that is unheard or bypassed counts as such only once it is in silenced: it can no longer reset anybody.
-func (c Census) Inheritance(ownerships []Ownership, silenced []steering.Peer, self steering.Peer, late bool) Inheritance {
-	s := succession{Census: c, silenced: silenced}
-	decided := map[handover]*heirs{} // a million buckets have few different answers
-	in := Inheritance{Share: !c.Adopting}
-	mayServe := c.servedByAgentless()
-	for b, t := range ownerships {
-		if mayServe(steering.Bucket(b), t) {
-			continue
-		}
-		key := handover{t.Owner, t.Intent.Target, t.Intent.Committed}
-		h, known := decided[key]
-		if !known {
-			h = s.decide(key)
-			decided[key] = h
-		}
-		if h == nil {
-			continue
-		}
-		in.Orphans++
-		chosen := pick(h.sharing, b)
-		own := chosen == self && !slices.Contains(h.absent, self)
-		unclaimed := len(h.sharing) == 0 || slices.Contains(h.absent, chosen)
-		if own || late && slices.Contains(h.standIns, self) || unclaimed && pick(h.standIns, b) == self {
-			in.Claims = append(in.Claims, c.claimAbove(steering.Bucket(b), t))
-			in.Share = in.Share && own && t.Intent.Epoch == 0
-		}
-	}
-	return in
-}
-
 // servedByAgentless tells the buckets that a gateway which is missing and heard may have. Only a front's table can say.
 func (c Census) servedByAgentless() func(steering.Bucket, Ownership) bool {
 	agentless := c.Members.Agentless()
@@ -62,20 +20,17 @@ func (c Census) servedByAgentless() func(steering.Bucket, Ownership) bool {
 	}
 }
 
-// maxStandIns is small since they take turns at the store.
-const maxStandIns = 4
-
 // heirs are those who may inherit some buckets.
 type heirs struct {
-	sharing  []steering.Peer // by the members alone
-	absent   []steering.Peer // those of them whose agents are out of touch
-	standIns []steering.Peer // who take what those do not
+	party steering.Peer   // to the buckets' handoff. It may have their connections, so no other will do
+	fit   []fleet.Gateway // or else any of these
 }
 
-func only(p steering.Peer) *heirs { return &heirs{standIns: []steering.Peer{p}} }
+func only(p steering.Peer) *heirs { return &heirs{party: p} }
 
 type succession struct {
 	Census
+	// A gateway that is unheard or bypassed counts as such only once it is among these: it can no longer reset anybody.
 	silenced []steering.Peer
 }
 
@@ -98,7 +53,7 @@ func (s succession) decide(h handover) *heirs {
 			return only(h.owner)
 		} else if h.committed && s.failed(h.target) {
 			// The source comes last, since it is trying to be rid of the bucket.
-			if others := s.following(h.target.Addr, h.owner); len(others.standIns) > 0 {
+			if others := s.following(h.target.Addr, h.owner); len(others.fit) > 0 {
 				return others
 			}
 			return only(h.owner)
@@ -145,52 +100,37 @@ func (c Census) Absentees(ownerships []Ownership, silenced []steering.Peer) (abs
 	return absent
 }
 
-// following returns who shares the buckets of the gateway at addr: its own next
-// incarnation if that is serving, or else the first in line, outside its zone if any is.
+// following returns who may share the buckets of the gateway at addr: its own next incarnation
+// if that is serving, or else those whose agents are in touch, outside its zone if any is.
 func (c Census) following(addr netip.Addr, except steering.Peer) *heirs {
 	failed, _ := c.Members.At(addr)
-	l := lineOf(c.Members)
-	if c.Adopting {
-		l.turns = 1 // each adopter goes on reading censuses for as long as any gateway is missing
+	present := make(map[string]bool, len(c.Present))
+	for _, name := range c.Present {
+		present[name] = true
 	}
 	// A drain can wait. Clients cannot.
 	for _, mode := range []fleet.Mode{fleet.Serving, fleet.Draining} {
-		fit := slices.DeleteFunc(slices.Clone(l.gateways), func(g fleet.Gateway) bool {
+		fit := slices.DeleteFunc(slices.Clone(c.Members.Gateways), func(g fleet.Gateway) bool {
 			return !g.Current() || g.Mode != mode || g.Incarnation == fleet.NeverBooted || g.Peer == except
 		})
 		if slices.Contains(fit, failed) {
-			return only(failed.Peer)
+			return &heirs{fit: []fleet.Gateway{failed}}
 		}
+		fit = slices.DeleteFunc(fit, func(g fleet.Gateway) bool { return !present[g.Name] })
 		outside := slices.DeleteFunc(slices.Clone(fit), func(g fleet.Gateway) bool { return g.Zone == failed.Zone || failed.Zone == "" })
-		for _, candidates := range [][]fleet.Gateway{outside, fit} {
-			if h := c.heirsAmong(candidates, l.turns*perTurn); len(h.standIns) > 0 {
-				return h
-			}
+		if len(outside) > 0 {
+			return &heirs{fit: outside}
+		} else if len(fit) > 0 {
+			return &heirs{fit: fit}
 		}
 	}
 	return &heirs{}
 }
 
-func (c Census) heirsAmong(candidates []fleet.Gateway, sharing int) *heirs {
-	h := &heirs{}
-	for i, g := range candidates {
-		present := slices.Contains(c.Present, g.Name)
-		if present && len(h.standIns) < maxStandIns {
-			h.standIns = append(h.standIns, g.Peer)
-		}
-		if i < sharing {
-			if h.sharing = append(h.sharing, g.Peer); !present {
-				h.absent = append(h.absent, g.Peer)
-			}
-		}
-	}
-	return h
-}
-
 // Heirless returns the dead whose inherited claims nobody is fit to take over just now.
 func (c Census) Heirless() (dead []steering.Peer) {
 	for _, h := range c.Holdings {
-		if len(h.Inherited) > 0 && c.Members.IsDead(h.Owner) && len(c.following(h.Owner.Addr, steering.Peer{}).standIns) == 0 {
+		if len(h.Inherited) > 0 && c.Members.IsDead(h.Owner) && len(c.following(h.Owner.Addr, steering.Peer{}).fit) == 0 {
 			dead = append(dead, h.Owner)
 		}
 	}

@@ -54,10 +54,10 @@ func (c *census) holdStragglers(n int) {
 }
 
 func (c *census) successors() (successors []string) {
-	for _, g := range c.Members.Gateways {
-		for _, claim := range c.Inheritance(c.Ownerships(1), c.silenced, g.Peer, false).Claims {
-			successors = append(successors, fmt.Sprintf("%s@%d", g.Name, claim.Epoch))
-		}
+	d := c.NewDealer(c.Ownerships(1), c.silenced)
+	d.DealOrphans(nil)
+	for _, share := range d.Shares {
+		successors = append(successors, fmt.Sprintf("%s@%d", share.To.Name, share.Claims[0].Epoch))
 	}
 	return successors
 }
@@ -91,7 +91,7 @@ func TestWhoInherits(t *testing.T) {
 		{"a third, if both are unheard", func(c *census) { c.intend(2); c.silence(1); c.silence(2) }, []string{"gw3@7"}},
 		{"nobody, from a source that only plans to move it", func(c *census) { c.intend(3); c.silence(3) }, nil},
 		{"a third, from a source that has committed to the unheard", func(c *census) { c.commit(3); c.silence(3) }, []string{"gw2@7"}},
-		{"an absent target, until it is bypassed", func(c *census) { c.intend(3); c.silence(1); c.Present = []string{"gw2"} }, []string{"gw3@7"}},
+		{"nobody, until an absent target is bypassed", func(c *census) { c.intend(3); c.silence(1); c.Present = []string{"gw2"} }, nil},
 		{"a third, once that target can reset nobody", func(c *census) { c.intend(3); c.silence(1); c.bypass(3); c.Present = []string{"gw2"} }, []string{"gw2@7"}},
 		{"nobody, from an owner that is only bypassed", func(c *census) { c.bypass(1); c.Present = []string{"gw2", "gw3"} }, nil},
 		{"nobody, once it is inherited", func(c *census) {
@@ -187,7 +187,7 @@ func TestABucketThatMayHaveMovedIsAdoptedByItsTargetAlone(t *testing.T) {
 		{"unless the source lived to abort", func(c *census) { c.claim(3, 7) }, nil},
 	} {
 		c := newCensus(4)
-		c.Floor, c.Adopting, c.Present = 100, true, []string{"gw1", "gw3"}
+		c.Floor, c.Adopting = 100, true
 		c.kill(2)
 		c.Holdings = append(c.Holdings, steering.Holdings{Owner: gw(4), Expected: []steering.Claim{{Epoch: 7}}})
 		test.events(c)
@@ -214,8 +214,8 @@ func TestABypassedTargetKeepsItsPlaceWhileItMayStillReset(t *testing.T) {
 	c.kill(1)
 	c.bypass(3)
 	c.Present, c.silenced = []string{"gw2"}, nil
-	if got := fmt.Sprint(c.successors()); got != "[gw3@7]" {
-		t.Errorf("%s would inherit", got)
+	if got := c.successors(); len(got) > 0 {
+		t.Errorf("%v would inherit", got)
 	}
 }
 

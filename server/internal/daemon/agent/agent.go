@@ -42,6 +42,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/core/version"
 	"github.com/tidewater/relay/server/internal/daemon/agent/egress"
@@ -52,6 +53,7 @@ import (
 	"github.com/tidewater/relay/server/internal/daemon/drain"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
+	"github.com/tidewater/relay/server/internal/daemon/planner"
 )
 
 // Config is what an agent needs to know.
@@ -183,7 +185,11 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	}, c.Log)
 	balancing := balancer.New(load, layout.Buckets, peers, drainer, members)
 	neighbour := balancer.NewNeighbourCheck(c.Name, peers, members)
+	planning := planner.New(placement.Daemon{Addr: c.Addr}, c.Store, layout.Buckets, c.Log)
+	asker := planner.NewAsker(planning, c.Identity, h.Dial)
+	defer asker.Close()
 	server := &server{
+		planner:   planning,
 		neighbour: neighbour,
 		self:      self, boot: h.Boot, layout: layout, gate: h.Gate, store: c.Store, drainer: drainer,
 		mail: mail, members: members, memory: memory, counters: counters, log: c.Log,
@@ -195,7 +201,7 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	}, c.Log)
 	publisher := member.NewPublisher(c.asMember(), member.PublisherParts{
 		Self: self, Gate: h.Gate, Loop: memberLoop{mail}, Memory: memory, Members: members,
-		Storing: metrics.storing, Ready: c.Ready, OldDisk: orders.Doubt,
+		Storing: metrics.storing, Ready: c.Ready, OldDisk: orders.Doubt, Planner: planning, Asker: asker,
 	})
 
 	if err := loop.recover(c.Leeway); err != nil {

@@ -68,6 +68,7 @@ func (s *server) sample(out *monitor.Sample) {
 	out.Gauge(stragglersMetric, float64(st.Stragglers))
 	out.Gauge(underWayMetric, float64(st.Handoffs))
 	out.Gauge(listenersMetric, float64(st.Listeners))
+	s.planner.Sample(out)
 	out.Flag(leasedMetric, leased)
 	out.Flag(neighbourMetric, s.neighbour.Unreachable() == "")
 	for _, m := range []fleet.Mode{fleet.Serving, fleet.Draining, fleet.Drained} {

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater/relay/server/internal/daemon/agent/member"
 	"github.com/tidewater/relay/server/internal/daemon/balancer"
 	"github.com/tidewater/relay/server/internal/daemon/drain"
+	"github.com/tidewater/relay/server/internal/daemon/planner"
 )
 
 // server is the agent's face to peers and operators.
@@ -34,6 +35,7 @@ type server struct {
 	drainer   *drain.Drainer
 	mail      mailbox
 	neighbour *balancer.NeighbourCheck
+	planner   *planner.Planner
 	members   *member.Membership
 	memory    *member.Memory
 	counters  *counters
@@ -45,6 +47,7 @@ func serveFleet(ctx context.Context, ln net.Listener, id *pki.Identity, agent *s
 	s.TakeStreams(ctx, agent.inbox())
 	wire.RegisterAgentServer(s, agent)
 	wire.RegisterBalancerServer(s, b)
+	wire.RegisterPlannerServer(s, agent.planner)
 	wire.RegisterHostServer(s, orders)
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {

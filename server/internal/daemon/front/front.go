@@ -23,10 +23,12 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/routing"
 	"github.com/tidewater/relay/server/internal/daemon/memofile"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
+	"github.com/tidewater/relay/server/internal/daemon/planner"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
@@ -59,6 +61,7 @@ type front struct {
 	table          *table
 	history        *history
 	orders         *orders.Server
+	planner        *planner.Planner
 	progress       *progress
 	announcer      *announcer
 	seen           atomic.Pointer[store.Revision]
@@ -149,6 +152,7 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
+	f.planner = planner.New(placement.Daemon{Addr: f.Addr, Front: true}, f.Store, layout.Buckets, f.Log)
 	f.history = newHistory(f.path)
 	f.table = newTable(f.history, f.Delay, f.progress.setReached, lag)
 	defer f.table.close()
@@ -170,6 +174,7 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 		f.Store.FollowSteering(ctx, layout.Buckets, store.Follower{Log: f.Log, Prepare: f.register, Apply: f.receive})
 	})
 	running.Go(func() { f.progress.report(ctx, f.Store, f.Name) })
+	running.Go(func() { f.planner.Run(ctx) })
 	running.Go(func() { f.helpRestore(ctx) })
 	running.Go(func() { f.Monitor.Watch(ctx, f.sample) })
 
@@ -216,6 +221,7 @@ func (f *front) receive(u store.Update) {
 			f.table.close()
 			f.fail(err)
 		}
+		f.planner.See(u)
 	}
 	f.table.receive(u)
 	f.history.noteStragglers(u.Holdings)

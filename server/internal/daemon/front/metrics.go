@@ -25,6 +25,7 @@ func (f *front) sample(s *monitor.Sample) {
 	s.Gauge(revisionMetric, float64(at.Number))
 	s.Flag(restoringMetric, at.stage != fleet.Whole)
 	f.sampleHearing(s)
+	f.planner.Sample(s)
 	announced := f.announcer.state().Announced
 	for a := range routing.Preferred + 1 {
 		s.Flag(announcedMetric, a == announced, a.String())

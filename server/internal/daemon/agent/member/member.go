@@ -59,7 +59,7 @@ func LookEvery(atRest bool) time.Duration {
 // Jobs returns what must run beside [Publisher.Run], each in a goroutine of its own.
 func (p *Publisher) Jobs(h *host.Host, resetter *failover.Resetter) []func(context.Context) {
 	return []func(context.Context){
-		p.memory.keepPinned, p.followMembers, p.speakForHolders, p.speakForItself, p.offerWitnesses,
+		p.memory.keepPinned, p.planner.Run, p.followMembers, p.speakForHolders, p.speakForItself, p.offerWitnesses,
 		reach{p.name, p.members, h.Ping, p.loop}.watch,
 		func(ctx context.Context) { p.resetWaiters(ctx, resetter) },
 		func(ctx context.Context) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/agent/host"
+	"github.com/tidewater/relay/server/internal/daemon/planner"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
@@ -32,10 +33,13 @@ type Publisher struct {
 	memory  *Memory
 	members *Membership
 	storing prometheus.Observer
+	planner *planner.Planner
 	log     *slog.Logger
 
 	// The rest belong to run.
 	registration *store.Registration
+	generation   string // of that
+	asker        *planner.Asker
 	asked        *modeRequest // and not yet answered
 	trouble      error        // with the last request
 	announced    bool
@@ -50,6 +54,8 @@ type PublisherParts struct {
 	Loop    Loop
 	Memory  *Memory
 	Members *Membership
+	Planner *planner.Planner
+	Asker   *planner.Asker
 	Storing prometheus.Observer // of the seconds from a commit until the store has its claims
 	Ready   func()              // called once the gateway has joined the fleet
 	OldDisk func()              // called before it joins, if its disk has been put back
@@ -60,12 +66,15 @@ func NewPublisher(c Config, with PublisherParts) *Publisher {
 	return &Publisher{
 		name: c.Name, zone: c.Zone, self: with.Self, buckets: with.Memory.Read().Layout.Buckets, store: c.Store, gate: with.Gate, ready: with.Ready,
 		oldDisk: with.OldDisk, loop: with.Loop, memory: with.Memory, members: with.Members, storing: with.Storing, log: c.Log,
+		planner: with.Planner, asker: with.Asker,
 	}
 }
 
 // Remember tells the gate and the loop of the fleet as the last agent knew it. It comes before Run and the Jobs.
 func (p *Publisher) Remember(m Memo) {
-	p.see(failover.View{Generation: string(m.Generation), Members: m.Members, Age: m.age()})
+	v := failover.View{Generation: string(m.Generation), Members: m.Members, Age: m.age()}
+	p.planner.Recall(v)
+	p.see(v)
 }
 
 // Run returns when ctx ends, or the agent cannot go on.
@@ -162,7 +171,8 @@ func (p *Publisher) followMembers(ctx context.Context) {
 			p.log.Error("could not pin the members", "error", err)
 		}
 		pruned = pruned && len(p.members.All().AddrsBeyond(u.Members)) == 0
-		p.see(failover.View{Generation: string(u.Generation), Stage: u.Stage, Members: u.Members})
+		p.planner.See(u)
+		p.see(failover.View{Generation: string(u.Generation), Stage: u.Stage, Members: u.Members, Called: slices.Contains(u.Called, p.self)})
 		// A store that is being restored may lack a record, and that must not cut a front off.
 		if !pruned && u.Stage == fleet.Whole {
 			err := p.pruneGate(u.Members)

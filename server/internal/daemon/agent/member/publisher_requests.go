@@ -20,22 +20,12 @@ func (p *Publisher) perform(ctx context.Context, request failover.Request) (answ
 		err = p.write(ctx, r)
 	case failover.Check:
 		err = p.registration.Check(ctx)
-	case failover.ReadFailed:
-		var looked failover.Looked
-		looked.Census, err = p.registration.Store().Failed(ctx, p.buckets)
-		answer = looked
-	case failover.ReadCensus:
-		answer, err = p.readCensus(ctx, r)
-	case failover.Forget:
-		err = p.registration.Store().Forget(ctx, r.Owner)
+	case failover.Review:
+		answer, err = p.asker.Ask(ctx, *p.members.All(), r)
 	case failover.Acknowledge:
 		err = p.registration.Store().Acknowledge(ctx, r.Owner, p.self, p.buckets)
 	case failover.DropCommits:
 		err = p.registration.Store().DropCommits(ctx, r.Commits)
-	case failover.Bypass:
-		err = p.registration.Store().Bypass(ctx, r)
-	case failover.EndAdoption:
-		err = p.registration.Store().EndAdoption(ctx)
 	default:
 		err = fmt.Errorf("no way to perform %T", request)
 	}
@@ -45,15 +35,12 @@ func (p *Publisher) perform(ctx context.Context, request failover.Request) (answ
 	return answer, nil
 }
 
-func (p *Publisher) readCensus(ctx context.Context, r failover.ReadCensus) (failover.Input, error) {
-	census, revision, err := p.registration.Store().Census(ctx, p.buckets)
-	if err != nil {
-		return nil, err
-	}
-	return r.Answer(census, revision), nil
-}
-
 func (p *Publisher) join(ctx context.Context, j failover.Join) (failover.Input, error) {
+	if t := p.registration; t != nil && j.Generation == p.generation && !errors.Is(p.trouble, store.ErrUnreachable) {
+		if taken, _ := t.TakeShares(ctx, p.buckets); taken { // any trouble shows again below
+			return p.joined()
+		}
+	}
 	// The store may have been emptied, or put back from a backup.
 	if _, err := p.remind(ctx); err != nil {
 		return nil, err
@@ -67,9 +54,17 @@ func (p *Publisher) join(ctx context.Context, j failover.Join) (failover.Input, 
 		return nil, err
 	}
 	p.logStanding(registration.Gateway)
-	p.registration = registration
+	p.registration, p.generation = registration, j.Generation
+	return p.joined()
+}
+
+func (p *Publisher) joined() (failover.Input, error) {
+	t := p.registration
+	if n := len(t.Holdings.Inherited); n > 0 {
+		p.log.Warn("taking over buckets from a gateway that is unheard or dead, or has no agent", "buckets", n)
+	}
 	// Pinned before it owns anything, so that it can never rejoin as a newcomer.
-	return failover.Joined{Gateway: registration.Gateway, Holdings: registration.Holdings}, p.applyMode()
+	return failover.Joined{Gateway: t.Gateway, Holdings: t.Holdings}, p.applyMode()
 }
 
 func (p *Publisher) logStanding(g fleet.Gateway) {
@@ -88,9 +83,6 @@ func (p *Publisher) write(ctx context.Context, w failover.Write) error {
 		return err
 	}
 	p.noteStored()
-	if w.Census != 0 {
-		p.log.Warn("took over buckets from a gateway that is unheard or dead, or has no agent", "buckets", len(w.Holdings.Inherited))
-	}
 	if w.Gateway == nil {
 		return nil
 	}
