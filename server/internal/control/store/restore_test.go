@@ -56,7 +56,7 @@ func TestNothingCarriesOverALoss(t *testing.T) {
 	e.join(joinRequest(2, 7))
 
 	e.expect(e.publish(gw1, gw1.Holdings), store.ErrLost)
-	e.expect(e.Record(e.ctx, unheard(gw2.Gateway), evidence), store.ErrLost)
+	e.expect(e.record(unheard(gw2.Gateway), evidence), store.ErrLost)
 	e.expect(e.ReportProgress(e.ctx, "front1", store.Revision{Generation: memory.Generation, Number: 99}), store.ErrLost)
 	e.expect(fronts.Put(e.ctx, front1), store.ErrLost)
 	await(func(u store.Update) bool { return u.Generation != memory.Generation })

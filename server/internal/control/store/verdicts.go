@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,9 +18,23 @@ import (
 // Evidence reads what the fronts report, and who has had a sign of the gateways that it is asked
 // about. Every front may ask for as long as a gateway is off, so it says nothing of the others.
 func (s *Store) Evidence(ctx context.Context, asked ...fleet.Gateway) (failover.Evidence, error) {
+	return s.NewEvidenceReader().Read(ctx, asked...)
+}
+
+// An EvidenceReader is for one goroutine that reads the evidence again and again. It is sent, and decodes, only what has changed.
+type EvidenceReader struct {
+	mirror
+	reports map[*mvccpb.KeyValue]*failover.Report
+}
+
+// NewEvidenceReader returns one that has read nothing.
+func (s *Store) NewEvidenceReader() *EvidenceReader { return &EvidenceReader{mirror: mirror{store: s}} }
+
+// Read is as fresh as [Store.Evidence]. The caller must not change the reports.
+func (r *EvidenceReader) Read(ctx context.Context, asked ...fleet.Gateway) (failover.Evidence, error) {
 	reads := []clientv3.Op{getPrefix(frontsPrefix), getPrefix(reportsPrefix), getPrefix(hearsayPrefix)}
 	presence := getPresence(asked)
-	resp, err := s.txn(ctx, nil, slices.Concat(reads, presence, getSightings(asked))...)
+	resp, err := r.read(ctx, slices.Concat(reads, presence, getSightings(asked)))
 	if err != nil {
 		return failover.Evidence{}, err
 	}
@@ -45,21 +60,25 @@ func (s *Store) Evidence(ctx context.Context, asked ...fleet.Gateway) (failover.
 			e.Fronts[f.Name] = nil
 		}
 	}
-	e.Drained = map[string]failover.Report{}
+	decoded := r.reports
+	e.Drained, r.reports = map[string]failover.Report{}, map[*mvccpb.KeyValue]*failover.Report{}
 	for _, kv := range results(resp, 1) {
 		front := strings.TrimPrefix(string(kv.Key), reportsPrefix)
 		f, known := members.FrontNamed(front)
 		if !known {
 			continue
 		}
-		var report failover.Report
-		if err := json.Unmarshal(kv.Value, &report); err != nil {
-			return e, fmt.Errorf("%s: %w", kv.Key, err)
+		report := decoded[kv]
+		if report == nil {
+			report = new(failover.Report)
+			if err := json.Unmarshal(kv.Value, report); err != nil {
+				return e, fmt.Errorf("%s: %w", kv.Key, err)
+			}
 		}
-		if f.Mode == fleet.Drained {
-			e.Drained[front] = report
+		if r.reports[kv] = report; f.Mode == fleet.Drained {
+			e.Drained[front] = *report
 		} else {
-			e.Fronts[front] = &report
+			e.Fronts[front] = report
 		}
 	}
 	return e, nil
@@ -83,17 +102,71 @@ func names(kvs []*mvccpb.KeyValue, prefix string) []string {
 	return all
 }
 
-// Record stores a verdict, or returns ErrConflict. One that cannot be undone
-// is stored only if the evidence for it has not changed.
-func (s *Store) Record(ctx context.Context, v failover.Verdict, e failover.Evidence) error {
-	var conditions []clientv3.Cmp
-	if v.To.Life != v.From.Life {
-		conditions = append(conditions, unchangedSince(frontsPrefix, e.Revision), unchangedSince(reportsPrefix, e.Revision))
+// verdictsAtOnce keeps a transaction within etcd's default limits.
+const verdictsAtOnce = 32
+
+// Record stores verdicts, many in each write, and returns those that it did. It passes over one whose gateway's
+// record has changed. One that cannot be undone is stored only if the evidence for it has not changed either.
+func (s *Store) Record(ctx context.Context, e failover.Evidence, verdicts ...failover.Verdict) (stored []failover.Verdict, _ error) {
+	for batch := range slices.Chunk(verdicts, verdictsAtOnce) {
+		some, err := s.In(Generation(e.Generation)).record(ctx, e.Revision, batch)
+		if stored = append(stored, some...); err != nil && !errors.Is(err, ErrConflict) {
+			return stored, err
+		}
 	}
-	if v.To.Life == fleet.Dying {
-		conditions = append(conditions, unchanged(presentPrefix+v.To.Name, 0))
+	return stored, nil
+}
+
+func (s *Store) record(ctx context.Context, evidence int64, verdicts []failover.Verdict) (stored []failover.Verdict, _ error) {
+	var reads []clientv3.Op
+	for _, v := range verdicts {
+		reads = append(reads, clientv3.OpGet(gatewaysPrefix+v.From.Name))
 	}
-	return s.In(Generation(e.Generation)).replace(ctx, v.From, v.To, conditions...)
+	resp, err := s.txn(ctx, nil, reads...)
+	if err != nil {
+		return nil, err
+	}
+	// The first are stored whatever has become of the evidence.
+	var writes [2][]clientv3.Op
+	var tried [2][]failover.Verdict
+	for i, v := range verdicts {
+		members, err := withMembers(fleet.Members{}, results(resp, i))
+		if err != nil {
+			return nil, err
+		} else if !slices.Contains(members.Gateways, v.From) {
+			continue
+		}
+		key, kind := gatewaysPrefix+v.From.Name, 0
+		conditions := []clientv3.Cmp{unchanged(key, results(resp, i)[0].ModRevision)}
+		if v.To.Life != v.From.Life {
+			kind = 1
+		}
+		if v.To.Life == fleet.Dying {
+			conditions = append(conditions, unchanged(presentPrefix+v.To.Name, 0))
+		}
+		writes[kind], tried[kind] = append(writes[kind], clientv3.OpTxn(conditions, []clientv3.Op{putJSON(key, v.To)}, nil)), append(tried[kind], v)
+	}
+	for kind, conditions := range [][]clientv3.Cmp{nil, {unchangedSince(frontsPrefix, evidence), unchangedSince(reportsPrefix, evidence)}} {
+		if len(writes[kind]) == 0 {
+			continue
+		}
+		// A write that changes nothing would still have a new stamp, which every daemon would be sent.
+		resp, err := s.txn(ctx, append(conditions, firstCondition(writes[kind][0])), writes[kind]...)
+		if err != nil {
+			return stored, err
+		}
+		for i, v := range tried[kind] {
+			if resp.Responses[i].GetResponseTxn().GetSucceeded() {
+				stored = append(stored, v)
+			}
+		}
+	}
+	return stored, nil
+}
+
+func firstCondition(txn clientv3.Op) clientv3.Cmp {
+	conditions, _, _ := txn.Txn()
+	return conditions[0]
 }
 
 // DeclareDead is the operator's word that g's host is off. It returns ErrConflict

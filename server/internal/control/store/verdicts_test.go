@@ -3,6 +3,8 @@ package store_test
 import (
 	"context"
 	"errors"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -15,6 +17,57 @@ func unheard(g fleet.Gateway) failover.Verdict {
 	v := failover.Verdict{From: g, To: g}
 	v.To.Unheard = 1
 	return v
+}
+
+func (e *etcd) record(v failover.Verdict, evidence failover.Evidence) error {
+	stored, err := e.Record(e.ctx, evidence, v)
+	if err == nil && len(stored) == 0 {
+		return store.ErrConflict
+	}
+	return err
+}
+
+func TestVerdictsShareWritesAndOneThatIsStaleCostsNoOther(t *testing.T) {
+	e, _, _ := startFleet(t)
+	var verdicts []failover.Verdict
+	for n := 3; n < 43; n++ {
+		verdicts = append(verdicts, unheard(e.join(joinRequest(n, 7)).Gateway))
+	}
+	verdicts[0].From.Returning = true
+	before, err := e.Evidence(e.ctx)
+	e.check(err)
+	stored, err := e.Record(e.ctx, before, verdicts...)
+	e.check(err)
+	after, err := e.Evidence(e.ctx)
+	if e.check(err); !slices.Equal(stored, verdicts[1:]) || len(e.members().Addrs(fleet.Gateway.Down)) != 39 || after.Revision != before.Revision+2 {
+		t.Errorf("%d were stored, in %d writes", len(stored), after.Revision-before.Revision)
+	}
+}
+
+func TestAReaderThatIsSentOnlyChangesMissesNone(t *testing.T) {
+	e, gw1, _ := startFleet(t)
+	e.addFronts("a", "b")
+	reader, reports := e.NewEvidenceReader(), make(chan failover.Report)
+	await := func(wanted func(failover.Evidence) bool) failover.Evidence {
+		fresh := e.awaitEvidence(gw1.Gateway, wanted)
+		read, err := reader.Read(e.ctx, gw1.Gateway)
+		if e.check(err); !reflect.DeepEqual(read.Fronts, fresh.Fronts) {
+			t.Fatalf("it has %+v, and the store %+v", read.Fronts, fresh.Fronts)
+		}
+		return read
+	}
+	ctx, stop := context.WithCancel(e.ctx)
+	defer stop()
+	go e.KeepReporting(ctx, "a", reports, func(store.Term) {})
+	reports <- failover.Report{}
+	first := await(func(e failover.Evidence) bool { return e.Fronts["a"] != nil })
+	if await(func(failover.Evidence) bool { return true }).Fronts["a"] != first.Fronts["a"] {
+		t.Error("it read an unchanged report again")
+	}
+	reports <- failover.Report{Lost: []string{"b"}}
+	await(func(e failover.Evidence) bool { return len(e.Fronts["a"].Lost) > 0 })
+	stop()
+	await(func(e failover.Evidence) bool { return e.Fronts["a"] == nil })
 }
 
 func (e *etcd) awaitEvidence(of fleet.Gateway, wanted func(failover.Evidence) bool) (evidence failover.Evidence) {
@@ -33,8 +86,8 @@ func TestAGatewayCannotMissItsMark(t *testing.T) {
 	e.check(gw1.Check(e.ctx))
 	evidence, err := e.Evidence(e.ctx)
 	e.check(err)
-	e.check(e.Record(e.ctx, unheard(gw1.Gateway), evidence))
-	e.expect(e.Record(e.ctx, unheard(gw1.Gateway), evidence), store.ErrConflict)
+	e.check(e.record(unheard(gw1.Gateway), evidence))
+	e.expect(e.record(unheard(gw1.Gateway), evidence), store.ErrConflict)
 	e.expect(gw1.Check(e.ctx), store.ErrConflict)
 	e.expect(e.publish(gw1, gw1.Holdings), store.ErrConflict)
 
@@ -60,12 +113,12 @@ func TestADeathNeedsEvidenceThatStillStands(t *testing.T) {
 	before := e.awaitEvidence(gw1.Gateway, func(e failover.Evidence) bool { return len(e.Absent())+len(e.Hearing(gw1.Gateway.Peer)) == 0 })
 	reports <- failover.Report{}
 	e.awaitEvidence(gw1.Gateway, func(e failover.Evidence) bool { return len(e.Hearing(gw1.Gateway.Peer)) == 1 })
-	e.expect(e.Record(e.ctx, dying(gw1.Gateway), before), store.ErrConflict)
+	e.expect(e.record(dying(gw1.Gateway), before), store.ErrConflict)
 
 	go e.StayPresent(e.ctx, "gw2")
 	stop()
 	latest := e.awaitEvidence(gw2.Gateway, func(e failover.Evidence) bool { return len(e.Present) == 1 && len(e.Absent()) == 1 })
-	e.expect(e.Record(e.ctx, dying(gw2.Gateway), latest), store.ErrConflict)
+	e.expect(e.record(dying(gw2.Gateway), latest), store.ErrConflict)
 	e.expect(e.DeclareDead(e.ctx, gw2.Gateway), store.ErrConflict)
-	e.check(e.Record(e.ctx, dying(gw1.Gateway), latest))
+	e.check(e.record(dying(gw1.Gateway), latest))
 }

@@ -2,8 +2,10 @@ package failover
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -73,6 +75,32 @@ func Verdicts(gateways []fleet.Gateway, h Hearing, e Evidence) (verdicts []Verdi
 		}
 	}
 	return verdicts
+}
+
+// recordingFronts is how many fronts store a verdict as soon as they reach it. Forty would only void one another's writes.
+const recordingFronts = placement.PlanningFronts
+
+// A Recorder says which of its verdicts a front should store now. The first few that have
+// reports do so at once. Any other waits for two rounds, for it may be alone in reaching one.
+type Recorder struct {
+	since map[fleet.Gateway]time.Duration // when it first had a verdict on each record
+}
+
+// Due takes all the verdicts of the named front.
+func (r *Recorder) Due(now time.Duration, front string, e Evidence, verdicts []Verdict) (due []Verdict) {
+	first := slices.Index(e.where(func(r *Report) bool { return r != nil }), front) < recordingFronts
+	before := r.since
+	r.since = make(map[fleet.Gateway]time.Duration, len(verdicts))
+	for _, v := range verdicts {
+		since, known := before[v.From]
+		if !known {
+			since = now
+		}
+		if r.since[v.From] = since; first || now >= since+2*Round {
+			due = append(due, v)
+		}
+	}
+	return due
 }
 
 func overdue(r *Report) []steering.Peer { return r.Overdue }

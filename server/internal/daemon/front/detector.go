@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -31,7 +32,8 @@ func (f *front) detect(ctx context.Context, pinger *datapath.Pinger) {
 	running.Go(func() { f.keepStanding(ctx, terms) })
 	var evidence atomic.Pointer[failover.Evidence]
 	evidence.Store(new(failover.Evidence))
-	running.Go(func() { every(ctx, failover.Round/2, func() { evidence.Store(new(f.judge(ctx))) }) })
+	judge := &judge{front: f, evidence: f.Store.NewEvidenceReader(), born: time.Now()}
+	running.Go(func() { every(ctx, failover.Round/2, func() { evidence.Store(new(judge.sit(ctx))) }) })
 	running.Go(func() { every(ctx, failover.Round/2, func() { f.heard(*f.hearing.Load()) }) })
 
 	detector := newDetector(f.Grace)
@@ -91,24 +93,29 @@ func (f *front) answers() (answers []failover.Answer) {
 	return answers
 }
 
-// judge returns the evidence that it read, which is none while every gate answers. The follower reports trouble with the store.
-func (f *front) judge(ctx context.Context) failover.Evidence {
+// A judge stores this front's verdicts.
+type judge struct {
+	*front
+	evidence *store.EvidenceReader
+	recorder failover.Recorder
+	born     time.Time
+}
+
+// sit returns the evidence that it read, which is none while every gate answers. The follower reports trouble with the store.
+func (f *judge) sit(ctx context.Context) failover.Evidence {
 	members, h := f.members(), *f.hearing.Load()
 	accused := failover.Accused(members, h)
 	if self, _ := members.FrontNamed(f.Name); len(accused) == 0 || self.Mode == fleet.Drained {
 		return failover.Evidence{}
 	}
-	e, err := f.Store.Evidence(ctx, h.AskAbout(members, accused)...)
+	e, err := f.evidence.Read(ctx, h.AskAbout(members, accused)...)
 	// Unless the store has this front's latest report, another could undo its verdict at once.
 	if own := e.Fronts[f.Name]; err != nil || own == nil || !own.Equal(h.Report) {
 		return e
 	}
-	for _, v := range failover.Verdicts(accused, h, e) {
-		if err := f.Store.Record(ctx, v, e); err == nil {
-			f.Log.Warn(describe(v.To), "gateway", v.To.Name, "incarnation", v.To.Incarnation)
-		} else if !errors.Is(err, store.ErrConflict) {
-			break
-		}
+	stored, _ := f.Store.Record(ctx, e, f.recorder.Due(time.Since(f.born), f.Name, e, failover.Verdicts(accused, h, e))...)
+	for _, v := range stored {
+		f.Log.Warn(describe(v.To), "gateway", v.To.Name, "incarnation", v.To.Incarnation)
 	}
 	return e
 }
