@@ -2,7 +2,6 @@ package routing
 
 import (
 	"net/netip"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -125,15 +124,12 @@ func TestAStaleFrontNeedsClaimsOnceAGatewayStopsForwarding(t *testing.T) {
 
 func TestAWardIsToldFirstWhatHasLatelyChangedAndInTheEndEverything(t *testing.T) {
 	const buckets, moved = 3 * inTurn, 3*inTurn - 1
-	epochs, now := slices.Repeat([]steering.Epoch{1}, buckets), time.Unix(1e9, 0)
+	now := time.Unix(1e9, 0)
 	var telling Telling
-	look := func() { telling.Look(now, buckets, func(b steering.Bucket) steering.Epoch { return epochs[b] }) }
-	look()
-	epochs[moved]++
+	telling.Changed(now, moved)
 	told := map[steering.Bucket]bool{}
 	for range 3 {
-		look()
-		next := telling.Next()
+		next := telling.Next(now, buckets)
 		if next[0] != moved || len(next) != inTurn+1 {
 			t.Errorf("it tells of %d buckets, from %d", len(next), next[0])
 		}
@@ -142,7 +138,7 @@ func TestAWardIsToldFirstWhatHasLatelyChangedAndInTheEndEverything(t *testing.T)
 		}
 	}
 	now = now.Add(2 * recentFor)
-	if look(); len(told) != buckets || telling.Next()[0] == moved {
+	if len(told) != buckets || telling.Next(now, buckets)[0] == moved {
 		t.Errorf("it told of %d buckets, or still puts an old change first", len(told))
 	}
 }

@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -18,31 +16,35 @@ const (
 // A Telling chooses the claims that a front sends its wards. All of a large fleet's
 // would take longer than a drain's notice, so those that have lately changed go every time.
 type Telling struct {
-	epochs  []steering.Epoch
-	changed map[steering.Bucket]time.Time
-	next    int
+	changes []change // oldest first
+	next    steering.Bucket
 }
 
-// Look notes which of so many buckets have changed since the last look.
-func (t *Telling) Look(now time.Time, buckets uint32, epoch func(steering.Bucket) steering.Epoch) {
-	if len(t.epochs) != int(buckets) {
-		*t = Telling{epochs: make([]steering.Epoch, buckets), changed: map[steering.Bucket]time.Time{}}
-	}
-	for b := range steering.Bucket(buckets) {
-		e := epoch(b)
-		if e != t.epochs[b] && t.epochs[b] != 0 {
-			t.changed[b] = now
-		}
-		t.epochs[b] = e
-	}
-	maps.DeleteFunc(t.changed, func(_ steering.Bucket, at time.Time) bool { return now.Sub(at) > recentFor })
+type change struct {
+	bucket steering.Bucket
+	at     time.Time
 }
 
-// Next returns the buckets to tell of now.
-func (t *Telling) Next() []steering.Bucket {
-	buckets := slices.Collect(maps.Keys(t.changed))
-	for range min(inTurn, len(t.epochs)) {
-		buckets, t.next = append(buckets, steering.Bucket(t.next)), (t.next+1)%len(t.epochs)
+// Changed notes that a bucket has a new claim.
+func (t *Telling) Changed(now time.Time, b steering.Bucket) {
+	t.forget(now)
+	t.changes = append(t.changes, change{b, now})
+}
+
+func (t *Telling) forget(now time.Time) {
+	for len(t.changes) > 0 && now.Sub(t.changes[0].at) > recentFor {
+		t.changes = t.changes[1:]
 	}
-	return buckets
+}
+
+// Next returns which of so many buckets to tell of now.
+func (t *Telling) Next(now time.Time, buckets uint32) (next []steering.Bucket) {
+	t.forget(now)
+	for _, c := range t.changes {
+		next = append(next, c.bucket)
+	}
+	for range min(inTurn, buckets) {
+		next, t.next = append(next, t.next), (t.next+1)%steering.Bucket(buckets)
+	}
+	return next
 }

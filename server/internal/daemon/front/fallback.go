@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/routing"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
@@ -30,8 +31,9 @@ func (e earlier) with(holder, owner netip.Addr) earlier {
 // A history is a table that remembers where each bucket may have stragglers.
 type history struct {
 	steering.Table
-	mu   sync.Mutex
-	from map[netip.Addr]map[steering.Bucket]earlier // by the owner now
+	mu      sync.Mutex
+	from    map[netip.Addr]map[steering.Bucket]earlier // by the owner now
+	telling routing.Telling
 }
 
 func newHistory(t steering.Table) *history {
@@ -42,6 +44,9 @@ func (h *history) Steer(b steering.Bucket, owner netip.Addr, e steering.Epoch) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	last, _ := h.Steering(b)
+	if last.IsValid() {
+		h.telling.Changed(time.Now(), b)
+	}
 	if h.Table.Steer(b, owner, e); last == owner || !last.IsValid() {
 		return
 	}
@@ -49,6 +54,12 @@ func (h *history) Steer(b steering.Bucket, owner netip.Addr, e steering.Epoch) {
 	if delete(h.from[last], b); len(h.from[last]) == 0 {
 		delete(h.from, last)
 	}
+}
+
+func (h *history) toTell(buckets uint32) []steering.Bucket {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.telling.Next(time.Now(), buckets)
 }
 
 func (h *history) put(owner netip.Addr, b steering.Bucket, e earlier) {
@@ -78,9 +89,8 @@ func (h *history) fallbacks(asked []steering.Peer, answered map[netip.Addr]bool)
 	for i := range holders {
 		holders[i] = map[steering.Bucket]netip.Addr{}
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	for _, g := range late {
+		h.mu.Lock() // for each, since claims wait meanwhile
 		for b, owners := range h.from[g.Addr] {
 			place := 0
 			for _, a := range owners {
@@ -89,6 +99,7 @@ func (h *history) fallbacks(asked []steering.Peer, answered map[netip.Addr]bool)
 				}
 			}
 		}
+		h.mu.Unlock()
 	}
 	return holders
 }

@@ -83,6 +83,9 @@ type front struct {
 	file        *memofile.File
 	remembering sync.Mutex
 	memo        atomic.Pointer[memo]
+
+	unremembered  atomic.Pointer[store.Update] // the latest members, while takeMembers runs
+	takingMembers sync.WaitGroup
 }
 
 // Run runs a front until ctx ends.
@@ -172,6 +175,7 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	running.Go(func() { f.fail(f.serve(ctx, ln)) })
 	running.Go(func() {
 		f.Store.FollowSteering(ctx, layout.Buckets, store.Follower{Log: f.Log, Prepare: f.register, Apply: f.receive})
+		f.takingMembers.Wait()
 	})
 	running.Go(func() { f.progress.report(ctx, f.Store, f.Name) })
 	running.Go(func() { f.planner.Run(ctx) })
@@ -207,24 +211,37 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	return ctx.Err()
 }
 
-// receive deals with leases first: the detector counts from when the memo says that a gateway is dying.
+// receive steers at once. Pinning the members takes time for each gateway, so it leaves that to another goroutine.
 func (f *front) receive(u store.Update) {
 	revision := store.Revision{Generation: u.Generation, Number: u.Revision}
 	f.seen.Store(&revision)
 	f.changed.Store(u.Changed)
+	f.table.receive(u)
+	f.history.noteStragglers(u.Holdings)
 	if u.MembersChanged {
+		f.planner.See(u)
+		if f.unremembered.Swap(&u) == nil {
+			f.takingMembers.Go(f.takeMembers)
+		}
+	}
+}
+
+// takeMembers deals with leases first: the detector counts from when the memo says that a gateway is dying.
+func (f *front) takeMembers() {
+	for u := f.unremembered.Load(); ; u = f.unremembered.Load() {
 		err := f.reviewVouching(u.Members)
 		if err == nil {
-			err = f.rememberMembers(u)
+			err = f.rememberMembers(*u)
 		}
 		if err != nil {
 			f.table.close()
 			f.fail(err)
+			return
 		}
-		f.planner.See(u)
+		if f.table.release(*u); f.unremembered.CompareAndSwap(u, nil) {
+			return
+		}
 	}
-	f.table.receive(u)
-	f.history.noteStragglers(u.Holdings)
 }
 
 func (f *front) heard(h failover.Hearing) {

@@ -79,6 +79,7 @@ func (f *front) members() fleet.Members { return f.memo.Load().Members }
 
 // register comes before the front reads any claim, and so before it passes any barrier.
 func (f *front) register(ctx context.Context) (store.Generation, error) {
+	f.takingMembers.Wait()
 	m := f.memo.Load()
 	if last, found := f.file.LastBoot(m.Memory); found && !f.hasRegistered() { // or its own new key would show its disk to be old
 		self, _ := last.Members.FrontNamed(f.Name)

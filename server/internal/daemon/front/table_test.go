@@ -66,6 +66,20 @@ func TestANewGenerationRestartsRevisionsButNotEpochs(t *testing.T) {
 	}
 }
 
+func TestABarrierWaitsForTheMembersToBeRememberedAndAClaimDoesNot(t *testing.T) {
+	r, barriers := routes{}, make(latest, 1)
+	table := newTable(r, nil, barriers.set, quietMeter())
+	members, later := store.Update{Generation: "a", Revision: 1, MembersChanged: true}, claim("a", 2, 0, 7)
+	later.Barrier = true
+	table.receive(members)
+	if table.receive(later); len(barriers) > 0 || r[0].Epoch != 7 {
+		t.Fatalf("it has passed %d barriers, with %v", len(barriers), r)
+	}
+	if table.release(members); len(barriers) == 0 || (<-barriers).Number != 2 {
+		t.Error("it never passes the barrier")
+	}
+}
+
 func TestAClosedTablePassesNoBarrier(t *testing.T) {
 	barriers := make(latest, 1)
 	table := newTable(routes{}, nil, barriers.set, quietMeter())

@@ -27,7 +27,6 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 	defer pool.Close()
 	var missed map[fleet.Front]int // it has every ward
 	begun := false                 // until then, a gateway may have been lost that it has not heard of
-	var telling routing.Telling
 	everyOrWhen(ctx, tellEvery, f.peerBack, func() {
 		before, was := missed, members
 		if members = f.members(); begun && len(before) == 0 && !routing.NeedsClaims(was, members) {
@@ -50,12 +49,8 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 		for _, p := range wards {
 			missed[p] = missedAgain(before[p], slices.Contains(off, p.Name))
 		}
-		telling.Look(time.Now(), f.memo.Load().Layout.Buckets, func(b steering.Bucket) steering.Epoch {
-			_, epoch := f.path.Steering(b)
-			return epoch
-		})
 		if wards = slices.DeleteFunc(wards, func(p fleet.Front) bool { return missed[p] < tellAfter }); len(wards) > 0 {
-			f.sendClaims(ctx, pinger, telling.Next(), wards)
+			f.sendClaims(ctx, pinger, f.history.toTell(f.memo.Load().Layout.Buckets), wards)
 		}
 	})
 }
