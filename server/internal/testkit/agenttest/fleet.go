@@ -10,6 +10,7 @@ package agenttest
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,20 +53,26 @@ type Fleet struct {
 // Start returns once every gateway is serving. A parallel test must have said so by then.
 func Start(t testing.TB, gateways int) *Fleet {
 	t.Helper()
-	return start(t, gateways, 0)
+	return start(t, gateways, Buckets, 0)
 }
 
 // StartUnhurried is like Start, but a handoff misses a deadline only if the test holds it up, and not because the machine is busy.
 func StartUnhurried(t testing.TB, gateways int) *Fleet {
 	t.Helper()
-	return start(t, gateways, 2*time.Second)
+	return start(t, gateways, Buckets, 2*time.Second)
 }
 
-func start(t testing.TB, gateways int, leeway time.Duration) *Fleet {
+// StartLarge is like Start, with so many buckets.
+func StartLarge(t testing.TB, gateways int, buckets uint32) *Fleet {
+	t.Helper()
+	return start(t, gateways, buckets, 0)
+}
+
+func start(t testing.TB, gateways int, buckets uint32, leeway time.Duration) *Fleet {
 	t.Helper()
 	places <- struct{}{}
 	t.Cleanup(func() { <-places })
-	f := &Fleet{t: t, leeway: leeway, layout: steering.Layout{VIPs: []netip.Addr{Service.Addr()}, Buckets: Buckets, HashKey: [16]byte{1}}}
+	f := &Fleet{t: t, leeway: leeway, layout: steering.Layout{VIPs: []netip.Addr{Service.Addr()}, Buckets: buckets, HashKey: [16]byte{1}}}
 	var err error
 	f.authority, err = pki.NewAuthority()
 	f.check(err)
@@ -82,12 +89,14 @@ func start(t testing.TB, gateways int, leeway time.Duration) *Fleet {
 	f.admin = f.connect()
 	s := f.admin.Store()
 	f.Eventually(func() error { return s.Init(t.Context(), f.layout, records, placement.Deal(f.layout.Buckets, owners)) })
-	for _, g := range f.Gateways {
-		g.Boot()
-		t.Cleanup(g.stopAndReport)
-	}
-	for _, g := range f.Gateways {
-		g.AwaitReady()
+	for wave := range slices.Chunk(f.Gateways, 16) {
+		for _, g := range wave {
+			g.Boot()
+			t.Cleanup(g.stopAndReport)
+		}
+		for _, g := range wave {
+			g.AwaitReady()
+		}
 	}
 	return f
 }
@@ -104,7 +113,7 @@ func (f *Fleet) Join() *Gateway {
 
 func (f *Fleet) addGateway() *Gateway {
 	n := len(f.Gateways) + 1
-	g := &Gateway{Name: fmt.Sprint("gw", n), Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), Disk: f.t.TempDir(), fleet: f}
+	g := &Gateway{Name: fmt.Sprint("gw", n), Addr: netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), Disk: f.t.TempDir(), fleet: f}
 	f.Gateways = append(f.Gateways, g)
 	return g
 }

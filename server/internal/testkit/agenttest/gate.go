@@ -232,3 +232,15 @@ func (g *gate) Counters() (map[string]uint64, error) {
 
 func (*gate) WatchPort(uint16) error                 { return nil }
 func (*gate) NoteUnclosed(int, uint64, uint16) error { return nil }
+
+// QuietBuckets counts those whose unknown clients its gate would not reset.
+func (g *Gateway) QuietBuckets() (n int) {
+	gate := g.machine.Load().gate
+	defer gate.lock()()
+	for _, route := range gate.buckets {
+		if route.Quiet {
+			n++
+		}
+	}
+	return n
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"google.golang.org/grpc/test/bufconn"
@@ -24,7 +25,23 @@ type network struct {
 	listeners map[netip.Addr]*bufconn.Listener
 	conns     map[pair][]net.Conn
 	isCut     map[pair]bool
+
+	fromStore atomic.Int64 // bytes, to the gateways
 }
+
+type countedConn struct {
+	net.Conn
+	read *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.read.Add(int64(n))
+	return n, err
+}
+
+// SentByStore returns how many bytes the gateways have read from it.
+func (f *Fleet) SentByStore() int64 { return f.network.fromStore.Load() }
 
 type pair struct{ low, high netip.Addr }
 
@@ -59,7 +76,9 @@ func (n *network) dialer(from netip.Addr) wire.Dialer {
 		if n.isCut[p] {
 			return nil, errors.Join(syscall.EHOSTUNREACH, conn.Close())
 		}
-		n.conns[p] = append(n.conns[p], conn)
+		if n.conns[p] = append(n.conns[p], conn); from.IsValid() && to.Addr() == storeAddr {
+			return countedConn{conn, &n.fromStore}, nil
+		}
 		return conn, nil
 	}
 }
