@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -40,6 +41,12 @@ type Option struct{ apply func(*layer.Protocol) }
 // A client that has sent nothing moves.
 func WithHandshakeTimeout(d time.Duration) Option {
 	return Option{func(p *layer.Protocol) { p.Timeout = d }}
+}
+
+// OnFailedHandshake has f called for each client whose handshake fails, so that a server can count them.
+// Calls may come at the same time, and must not wait.
+func OnFailedHandshake(f func(client net.Addr, err error)) Option {
+	return Option{func(p *layer.Protocol) { p.Failed = f }}
 }
 
 // WithLogger sets where failed handshakes (at debug level) and panics in the

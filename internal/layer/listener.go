@@ -33,6 +33,8 @@ type Protocol struct {
 
 	Timeout time.Duration // for Handshake; zero means DefaultTimeout
 	Logger  *slog.Logger  // nil means slog.Default()
+	// Failed, if it is set, hears of each Handshake that has failed.
+	Failed func(client net.Addr, err error)
 }
 
 type listener struct {
@@ -246,6 +248,9 @@ func (l *listener) handshake(inner relay.Conn, closing, overdue <-chan struct{})
 	if !keep() {
 		err = context.Cause(ctx)
 		<-closed // if Stay ended first, this would count as a server that closes instead of moving
+	}
+	if err != nil && l.protocol.Failed != nil && !errors.Is(err, net.ErrClosed) { // that one was silent, and has moved or been let go
+		l.protocol.Failed(inner.RemoteAddr(), err)
 	}
 	switch {
 	case err == nil:

@@ -3,7 +3,9 @@ package layer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +28,7 @@ const (
 )
 
 var (
-	errTimeout  = errors.New("it took too long")
+	errTimeout  = fmt.Errorf("it took too long: %w", os.ErrDeadlineExceeded)
 	errInTheWay = errors.New("it was holding up a drain, or its listener's Close")
 	errOverdue  = errors.New("a drain has reached its limit")
 	errCrowded  = errors.New("it was slow, and too many others were waiting")

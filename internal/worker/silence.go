@@ -40,3 +40,13 @@ func (s *socket) silence() time.Duration {
 	}
 	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
 }
+
+// IsDelivering reports whether either side of a pair has bytes on their way, and has sent some within d. It is for relay-edge.
+func (c *Conn) IsDelivering(d time.Duration) (is bool) {
+	_ = c.do("write", func(s *socket) {
+		for _, m := range s.members() {
+			is = is || m.conn != nil && m.undelivered() > 0 && time.Duration(m.tcpInfo().Last_data_sent)*time.Millisecond < d
+		}
+	})
+	return is
+}

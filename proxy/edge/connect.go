@@ -53,6 +53,7 @@ func (p *pair) tryBackends() error {
 		began := time.Now()
 		switch leg, err := r.dial(p.client.conn, attempt); {
 		case err == nil:
+			p.setIdleFor(0)
 			p.attach(leg, attempt.Member)
 			return nil
 		case errors.Is(err, relay.ErrMoving) || errors.Is(err, net.ErrClosed):

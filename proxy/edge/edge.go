@@ -3,9 +3,11 @@
 //
 //	edge.go      listeners, reloads and the stop
 //	route.go     one listener's settings, and its pool
+//	handshake.go  a client's TLS
 //	connect.go   a pair's dial, PROXY header and TLS to the backend
 //	pair.go      its bytes and half-closes; failure.go has its resets
 //	state.go     what travels with it
+//	pairs.go     all that are served; limits.go refuses some, and ends the idle
 //	patrol.go    finds peers that have vanished
 //	retire.go    sends a retired backend's clients away
 //
@@ -17,17 +19,17 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/reach"
 	"github.com/tidewater/relay/relaytls"
@@ -44,6 +46,7 @@ type Edge struct {
 	serving   atomic.Pointer[[]*listener] // those of them that have a route
 	backends  pool.Registry
 	pairs     pairs
+	clock     limit.Clock // of idleness
 
 	retiring errgroup.Group
 	patience context.Context // of the listeners that are retiring, and of the patrol
@@ -56,6 +59,10 @@ type listener struct {
 	route   atomic.Pointer[route]
 	metrics listenerMetrics
 	reach   reach.Watcher
+	name    string      // its Route.Listen
+	tally   limit.Tally // under the lock of the edge's pairs
+
+	refusals, failures rate.Sometimes // bound the warnings of limits, and of handshakes
 }
 
 // New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
@@ -80,7 +87,9 @@ func (e *Edge) Apply(routes []Route) error {
 	var serving []*listener
 	for _, r := range started {
 		l := next[r.Listen]
-		serving = append(serving, l)
+		if serving = append(serving, l); r.MaxPerSource > 0 {
+			e.pairs.countSources(l)
+		}
 		if last := l.route.Swap(r); last != nil {
 			last.stop()
 			l.watchBackends(r)
@@ -93,6 +102,7 @@ func (e *Edge) Apply(routes []Route) error {
 	}
 	e.serving.Store(&serving)
 	e.retireBackends(started)
+	e.watchIdleness(started)
 	for address, l := range e.listeners {
 		l.setFormer(true)
 		l.route.Swap(e.start(Route{Listen: address, TLS: l.route.Load().TLS})).stop()
@@ -176,10 +186,10 @@ func (e *Edge) newListener(r Route) (*listener, error) {
 	if base, ok := worker.Beneath(ln).(interface{ ServePairs() }); ok {
 		base.ServePairs()
 	}
-	l := &listener{Listener: ln, edge: e, metrics: metricsOf(r.Listen)}
+	l := &listener{Listener: ln, edge: e, name: r.Listen, metrics: metricsOf(r.Listen)}
+	l.refusals.Interval, l.failures.Interval = 10*time.Second, 10*time.Second
 	if r.TLS != nil {
-		latest := func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return l.routeFor(hello.Conn).TLS, nil }
-		l.Listener = relaytls.NewListener(ln, &tls.Config{GetConfigForClient: latest})
+		l.Listener = relaytls.NewListener(ln, &tls.Config{GetConfigForClient: l.configFor}, relaytls.OnFailedHandshake(l.noteFailedHandshake))
 	}
 	l.CheckState(func(saved []byte) error {
 		_, err := decodeState(saved)
@@ -220,40 +230,4 @@ func (e *Edge) Stop(ctx context.Context) error {
 		return fmt.Errorf("reset %d connections that no other worker took in time", len(left))
 	}
 	return err
-}
-
-// pairs are those that are being served.
-type pairs struct {
-	mu  sync.Mutex
-	set map[*pair]struct{}
-}
-
-func (ps *pairs) add(p *pair) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	if ps.set == nil {
-		ps.set = map[*pair]struct{}{}
-	}
-	ps.set[p] = struct{}{}
-}
-
-func (ps *pairs) remove(p *pair) (had bool) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	_, had = ps.set[p]
-	delete(ps.set, p)
-	return had
-}
-
-func (ps *pairs) has(p *pair) bool {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	_, has := ps.set[p]
-	return has
-}
-
-func (ps *pairs) all() []*pair {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	return slices.Collect(maps.Keys(ps.set))
 }

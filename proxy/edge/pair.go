@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/relaytls"
 )
@@ -33,6 +34,7 @@ type socket interface {
 	Failed() bool
 	HasInput() bool
 	Undelivered() int
+	IsDelivering(within time.Duration) bool
 	Silences() (client, backend time.Duration)
 	CloseWrite() error
 	Reset()
@@ -46,6 +48,7 @@ type side struct {
 	progress
 	spoke  bool // it has sent something, to this process
 	silent bool // it has vanished, though TCP has yet to give up
+	heard  limit.Stamp
 }
 
 // progress is how near a side is to its end.
@@ -78,14 +81,21 @@ type pair struct {
 func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
 	p := &pair{listener: l}
 	p.client.take(client)
+	var limits limit.Limits // one that has moved is never refused
 	if !client.Resumed() {
-		l.metrics.accepted.Inc()
+		limits = l.routeFor(client).Limits
 	} else if err := p.restore(client.State()); err != nil {
 		p.client.socket.Reset()
 		return nil, err
 	}
 	p.client.socket.ResetOnClose(p.leg.isCutShort())
-	l.edge.pairs.add(p)
+	if err := l.edge.pairs.add(p, limits); err != nil {
+		l.noteRefusal(client, err)
+		p.client.socket.Reset()
+		return refused{}, nil
+	} else if !client.Resumed() {
+		l.metrics.accepted.Inc()
+	}
 	l.metrics.pairs.Inc()
 	return p, nil
 }
@@ -127,7 +137,10 @@ func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (m
 			return false
 		}
 		n, err := fill(buffer, from.conn)
-		from.spoke = from.spoke || n > 0
+		if n > 0 {
+			from.spoke = true
+			from.heard.Renew(&p.listener.edge.clock)
+		}
 		if p.discarded = p.discarded || n > 0 && to.failed; n > 0 && !to.failed {
 			_, failure := to.conn.Write(buffer[:n])
 			to.failed = failure != nil

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"sync"
 
+	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 )
 
@@ -12,6 +13,7 @@ import (
 type Route struct {
 	Listen string
 	TLS    *tls.Config // ends the client's; nil passes everything through
+	limit.Limits
 	pool.Settings
 }
 

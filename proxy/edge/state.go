@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
@@ -18,13 +20,14 @@ type state struct {
 	backend     string // empty if it has yet to dial
 	legTLS      byte   // the version of the leg's own state, or zero if it has no TLS
 	client, leg progress
+	idle        time.Duration // it follows the rest, where release 0.2.0 does not look, and is left out if it is zero
 }
 
 func (p *pair) Save() ([]byte, error) {
 	defer p.Close()
 	s := state{client: p.client.progress, leg: p.leg.progress}
 	if m := p.backend.Load(); m != nil {
-		s.backend = m.Address()
+		s.backend, s.idle = m.Address(), p.idleFor()
 	}
 	if secure, ok := p.leg.conn.(*relaytls.Conn); ok {
 		s.legTLS = relaytls.StateVersion()
@@ -54,6 +57,7 @@ func (p *pair) restore(saved []byte) error {
 		}
 	}
 	p.client.progress, p.leg.progress = s.client, s.leg
+	p.setIdleFor(s.idle)
 	p.attach(leg, p.listener.edge.backends.Arrive(addrOf(leg))) // s.backend may be a name
 	return nil
 }
@@ -66,16 +70,22 @@ func (s state) encode() []byte {
 		e.Bool(side.ended)
 		e.Bool(side.failed)
 	}
-	return format.Wrap(e, nil)
+	var idle []byte
+	if s.idle > 0 {
+		idle = binary.AppendUvarint(nil, uint64(s.idle.Milliseconds()))
+	}
+	return format.Wrap(e, idle)
 }
 
 func decodeState(saved []byte) (state, error) {
-	own, _, err := format.Unwrap(saved)
+	own, after, err := format.Unwrap(saved)
 	if err != nil {
 		return state{}, err
 	}
 	d := layer.NewDecoder(own)
 	s := state{backend: string(d.Bytes()), legTLS: byte(d.Uint(255)), client: progress{d.Bool(), d.Bool()}, leg: progress{d.Bool(), d.Bool()}}
+	idle, _ := binary.Uvarint(after) // zero if there is none
+	s.idle = time.Duration(idle) * time.Millisecond
 	switch {
 	case !d.Done():
 		return s, errors.New("relay-edge: the state is malformed")

@@ -1,6 +1,10 @@
 package edge
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+)
 
 // Release 0.2.0 writes this, and reads nothing else.
 const releasedState = "relay-edge\x01\x00\x00\x00\x0c\x06app:80\x00\x01\x00\x00\x01"
@@ -12,5 +16,10 @@ func TestTheStateIsThatOfTheLastRelease(t *testing.T) {
 	}
 	if got := string(want.encode()); got != releasedState {
 		t.Errorf("it writes %q", got)
+	}
+	// That release goes by the length in the header, and ignores what follows.
+	want.idle = time.Minute
+	if got, err := decodeState(want.encode()); err != nil || got != want || !strings.HasPrefix(string(want.encode()), releasedState) {
+		t.Errorf("with an idle time it writes %q, and reads %+v, %v", want.encode(), got, err)
 	}
 }

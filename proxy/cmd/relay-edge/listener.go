@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater/relay/proxy/edge"
 	"github.com/tidewater/relay/proxy/edge/balance"
+	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/servertls"
 )
@@ -26,6 +27,7 @@ type listener struct {
 	checkHTTP     string
 	checkInterval time.Duration
 	proxyProtocol bool
+	limits        limit.Limits
 
 	certs, privateKeys, alpn []string
 	ticketSecret             string
@@ -47,6 +49,12 @@ func (l *listener) keys() *flag.FlagSet {
 	flags.DurationVar(&l.checkInterval, "check-interval", l.checkInterval, "how often each of several backends is checked; 0s for never")
 	text(&l.checkHTTP, "check-http", "a `path`, such as /health; a backend is up while a GET of it is answered with 2xx or 3xx")
 
+	// These three are off since no number suits every service, and each turns away clients that may be well. Set them to what your backends
+	// can bear. There is no gain to measure. See journal/decisions/edge-limits.md.
+	flags.IntVar(&l.limits.MaxConnections, string(limit.MaxConnections), l.limits.MaxConnections, "the `number` of clients at which this process refuses new ones (default: no limit)")
+	flags.IntVar(&l.limits.MaxPerSource, string(limit.MaxPerSource), l.limits.MaxPerSource, "the same `number` for one IPv4 address, or one IPv6 /64")
+	flags.DurationVar(&l.limits.IdleTimeout, "idle-timeout", l.limits.IdleTimeout, "reset a client after so long with no byte either way (default: never)")
+
 	flags.Var(&list{items: &l.certs, empty: &l.emptyCert}, "cert", "end TLS with the certificate chains in these PEM `files`, chosen by SNI; they are read again when they change")
 	flags.Var(&list{items: &l.privateKeys}, "key", "the PEM `files` of their private keys, in the same order (default: the certificates' own)")
 	flags.Var(&list{items: &l.alpn}, "alpn", "the `protocols` that the backends speak, best first, such as h2,http/1.1")
@@ -63,12 +71,17 @@ func (l *listener) keys() *flag.FlagSet {
 	return flags
 }
 
-func (l *listener) route() (r edge.Route, err error) {
-	r.Listen = l.listen
+// route adds the certificates that it loads to inUse.
+func (l *listener) route(inUse certificates) (r edge.Route, err error) {
+	r.Listen, r.Limits = l.listen, l.limits
 	r.Settings = pool.Settings{Backends: l.backends, Balance: l.balance, ProxyProtocol: l.proxyProtocol, CheckInterval: l.checkInterval, CheckHTTP: l.checkHTTP}
 	switch {
 	case l.checkInterval != 0 && l.checkInterval < 10*time.Millisecond:
 		return r, errors.New("check-interval must be 10ms or more, or 0s for no checks")
+	case l.limits.MaxConnections < 0 || l.limits.MaxPerSource < 0:
+		return r, errors.New("max-connections and max-connections-per-source cannot be negative; 0 is no limit")
+	case l.limits.IdleTimeout != 0 && l.limits.IdleTimeout < time.Second:
+		return r, errors.New("idle-timeout must be 1s or more, or 0s for none")
 	case l.checkHTTP != "" && !urlPath.MatchString(l.checkHTTP):
 		return r, fmt.Errorf("check-http: %q is not a path, such as /health", l.checkHTTP)
 	case l.checkHTTP != "" && l.checkInterval == 0:
@@ -77,10 +90,10 @@ func (l *listener) route() (r edge.Route, err error) {
 	if err := l.checkAddresses(); err != nil {
 		return r, err
 	}
-	if r.TLS, err = l.tlsForClients(); err != nil {
+	if r.TLS, err = l.tlsForClients(inUse); err != nil {
 		return r, err
 	}
-	r.BackendTLS, err = l.tlsForBackends()
+	r.BackendTLS, err = l.tlsForBackends(inUse)
 	return r, err
 }
 
@@ -111,7 +124,7 @@ func (l *listener) checkAddresses() error {
 	return nil
 }
 
-func (l *listener) tlsForClients() (*tls.Config, error) {
+func (l *listener) tlsForClients(inUse certificates) (*tls.Config, error) {
 	keys := l.privateKeys
 	if len(keys) == 0 {
 		keys = l.certs
@@ -130,17 +143,17 @@ func (l *listener) tlsForClients() (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ticket-secret: %w", err)
 	}
-	var files []servertls.Files
+	var loaded []*servertls.Certificate
 	for i, cert := range l.certs {
-		files = append(files, servertls.Files{Cert: cert, Key: keys[i]})
+		c, err := servertls.Load(servertls.Files{Cert: cert, Key: keys[i]})
+		if err != nil && len(l.privateKeys) == 0 {
+			return nil, fmt.Errorf("cert, with no key given: %w", err)
+		} else if err != nil {
+			return nil, fmt.Errorf("cert and key: %w", err)
+		}
+		loaded, inUse[cert] = append(loaded, c), c
 	}
-	config, err := servertls.New(files, l.alpn, secret)
-	if err != nil && len(l.privateKeys) == 0 {
-		return nil, fmt.Errorf("cert, with no key given: %w", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("cert and key: %w", err)
-	}
-	return config, nil
+	return servertls.With(loaded, l.alpn, secret), nil
 }
 
 func (l *listener) secret() (func() []byte, error) {
@@ -152,7 +165,7 @@ func (l *listener) secret() (func() []byte, error) {
 }
 
 // tlsForBackends returns what makes each connection's config, from the files as they are then.
-func (l *listener) tlsForBackends() (func() *tls.Config, error) {
+func (l *listener) tlsForBackends(inUse certificates) (func() *tls.Config, error) {
 	switch {
 	case !l.backendTLS && l.backendCA+l.backendName+l.backendCert+l.backendKey != "":
 		return nil, errors.New("backend-ca, backend-name, backend-cert and backend-key need backend-tls")
@@ -167,6 +180,7 @@ func (l *listener) tlsForBackends() (func() *tls.Config, error) {
 		if err != nil {
 			return nil, fmt.Errorf("backend-cert: %w", err)
 		}
+		inUse[l.backendCert] = own
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return own.Current(), nil }
 	}
 	if l.backendCA == "" {

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/proxy/edge"
@@ -51,6 +52,7 @@ type process struct {
 	settings *settings
 	edge     *edge.Edge
 	metrics  *metricsServer
+	expiry   expiry
 }
 
 func run(s *settings, reloads <-chan os.Signal) error {
@@ -61,10 +63,12 @@ func run(s *settings, reloads <-chan os.Signal) error {
 	if err := p.apply(s); err != nil {
 		return err
 	}
+	prometheus.MustRegister(&p.expiry)
 	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // nobody need have asked
 	serving, stopping := context.WithCancel(context.Background())
 	go relay.SaveWakeups(serving)
 	go trimMemory(serving)
+	go p.expiry.keepWarning(serving)
 	for {
 		select {
 		case <-reloads:
@@ -87,6 +91,7 @@ func (p *process) apply(s *settings) (err error) {
 	unused := metrics
 	if err = p.edge.Apply(s.routes); err == nil {
 		p.settings, p.metrics, unused = s, metrics, p.metrics
+		p.expiry.use(s.certificates)
 	}
 	if unused != p.metrics {
 		unused.close()

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/tidewater/relay/proxy/internal/testcert"
 )
 
@@ -27,5 +29,20 @@ func TestTheBackendsAuthoritiesFollowTheirFile(t *testing.T) {
 		check(t, err)
 		check(t, os.WriteFile(first.File, append(half, half[:100]...), 0o600))
 		expect(second.Client.RootCAs, "it has read a file that is half written")
+	})
+}
+
+func TestTheExpiryIsThatOfTheCertificateInUse(t *testing.T) {
+	cert := testcert.New(t, "a.test")
+	synctest.Test(t, func(t *testing.T) {
+		s, err := load([]string{"--listen", ":443", "--backend", "a:1", "--cert", cert.File})
+		check(t, err)
+		var e expiry
+		e.use(s.certificates)
+		check(t, os.WriteFile(cert.File, []byte("a renewal that has failed"), 0o600))
+		time.Sleep(time.Second)
+		if got := testutil.ToFloat64(&e); int64(got) != cert.Server.Certificates[0].Leaf.NotAfter.Unix() {
+			t.Error(got)
+		}
 	})
 }

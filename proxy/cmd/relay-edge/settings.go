@@ -19,13 +19,14 @@ type settings struct {
 	metrics     string
 	stopTimeout time.Duration
 
-	common    listener // the only one, or what those in the file's list begin with
-	listeners []listener
-	routes    []edge.Route
+	common       listener // the only one, or what those in the file's list begin with
+	listeners    []listener
+	routes       []edge.Route
+	certificates certificates
 }
 
 func newSettings() *settings {
-	return &settings{common: listener{checkInterval: 2 * time.Second}}
+	return &settings{certificates: certificates{}, common: listener{checkInterval: 2 * time.Second}}
 }
 
 // keys returns the settings that the top of the file may have.
@@ -91,7 +92,7 @@ func load(args []string) (*settings, error) {
 func (s *settings) makeRoutes() error {
 	taken := map[uint16]bool{}
 	for _, l := range s.listeners {
-		route, err := l.route()
+		route, err := l.route(s.certificates)
 		_, port, _ := splitAddress(l.listen) // route has checked it
 		if err == nil && taken[port] {
 			err = fmt.Errorf("two listeners have port %d, and a connection that moves is known by its port alone", port)
@@ -117,7 +118,7 @@ func (s *settings) describe(w io.Writer) {
 	for _, l := range s.listeners {
 		fmt.Fprintf(w, "%s -> %s\n", l.listen, &backendList{entries: &l.backends})
 		l.keys().VisitAll(func(f *flag.Flag) {
-			if value := f.Value.String(); !slices.Contains(unset, value) && f.Name != "listen" && f.Name != "backend" {
+			if value := f.Value.String(); !slices.Contains(unset, value) && (value != "0s" || f.Name == "check-interval") && f.Name != "listen" && f.Name != "backend" {
 				fmt.Fprintf(w, "  %s: %s\n", f.Name, value)
 			}
 		})

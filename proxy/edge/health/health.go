@@ -74,13 +74,14 @@ func (c Check) Run(ctx context.Context) (Verdict, error) {
 	switch {
 	case err == nil:
 		return Up, nil
-	case isAlert(err): // in TLS 1.3, our certificate is refused only after our side of the handshake
+	case IsAlert(err): // in TLS 1.3, our certificate is refused only after our side of the handshake
 		return Unreachable, err
 	}
 	return Unwilling, err
 }
 
-func isAlert(err error) bool {
+// IsAlert reports whether err is a TLS alert from the peer.
+func IsAlert(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
 	return ok && op.Op == "remote error"
 }

@@ -11,19 +11,28 @@ import (
 // New returns a config with one or more certificates. A client gets the first that suits it, or else the first of all.
 // Workers with the same private key for a name, and the same secret, resume each other's sessions of it. With no secret, that is only so in TLS 1.3.
 func New(files []Files, protocols []string, secret func() []byte) (*tls.Config, error) {
-	var all certificates
+	var loaded []*Certificate
 	for _, f := range files {
 		c, err := Load(f)
 		if err != nil {
 			return nil, err
 		}
+		loaded = append(loaded, c)
+	}
+	return With(loaded, protocols, secret), nil
+}
+
+// With is New, for certificates that have been loaded.
+func With(loaded []*Certificate, protocols []string, secret func() []byte) *tls.Config {
+	var all certificates
+	for _, c := range loaded {
 		all = append(all, &tickets{certificate: c, secret: secret, now: time.Now})
 	}
 	// Whatever serves HTTP/1.1 serves 1.0, and some clients offer only that.
 	if slices.Contains(protocols, "http/1.1") {
 		protocols = append(slices.Clip(protocols), "http/1.0")
 	}
-	return &tls.Config{GetCertificate: all.choose, NextProtos: protocols, WrapSession: all.wrap, UnwrapSession: all.unwrap}, nil
+	return &tls.Config{GetCertificate: all.choose, NextProtos: protocols, WrapSession: all.wrap, UnwrapSession: all.unwrap}
 }
 
 // certificates each have tickets of their own, so that one site's key neither opens nor voids another's.
