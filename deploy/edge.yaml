@@ -12,6 +12,8 @@ listeners:
     # Or round-robin. With source, one client address always gets the same backend.
     balance: least-connections
     #check-http: /health
+    #max-connections: 50000
+    #idle-timeout: 4m
     # With no certificate, everything is passed through.
     #cert: [/etc/relay/edge/example.com.pem, /etc/relay/edge/example.org.pem]
     #alpn: [h2, http/1.1]

@@ -36,6 +36,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Deadlines and eviction](deadlines.md)
 - [relay-edge: a pair that holds nothing](edge.md)
 - [relay-edge: choosing backends, and knowing that they work](edge-backends.md)
+- [relay-edge: limits that a move does not disturb](edge-limits.md)
 - [Egress addresses](egress-addresses.md)
 - [Failing static](fail-static.md)
 - [Three gaps in failing static](fail-static-gaps.md)

@@ -84,7 +84,7 @@ func TestABackendWithTheWrongCertificateGetsNothing(t *testing.T) {
 
 func TestAFailedDialIsTriedAtTheNextBackend(t *testing.T) {
 	w := newWorld(t, kind{})
-	refusing, _ := reserve(t)
+	refusing := reserve(t)
 	w.route.Backends = poolOf(refusing, w.backend.Addr().String()).Backends
 	w.start()
 	for range 4 {

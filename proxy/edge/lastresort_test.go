@@ -12,7 +12,7 @@ import (
 func TestAClientGoesBackToASilentBackendIfTheOthersRefuse(t *testing.T) {
 	w := newWorld(t, kind{client: tls.VersionTLS13, backend: tls.VersionTLS13})
 	w.route.TLS.NextProtos, w.cert.Client.NextProtos = []string{"leg"}, []string{"leg"} // which tells a leg from a check
-	refusing, _ := reserve(t)
+	refusing := reserve(t)
 	w.route.Backends = poolOf(w.backend.Addr().String(), refusing).Backends
 	w.route.CheckInterval, w.route.CheckHTTP = 10*time.Millisecond, "/"
 

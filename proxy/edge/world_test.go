@@ -227,19 +227,13 @@ func (w *world) awaitEmpty() {
 	}
 }
 
-// reserve returns an address that refuses connections, until open is called.
-func reserve(t testing.TB) (address string, open func() *net.TCPListener) {
+// reserve returns an address that refuses connections.
+func reserve(t testing.TB) string {
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	check(t, errors.Join(err, syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})))
 	file := os.NewFile(uintptr(fd), "reserved")
 	t.Cleanup(func() { _ = file.Close() })
 	name, err := syscall.Getsockname(fd)
 	check(t, err)
-	return fmt.Sprint("127.0.0.1:", name.(*syscall.SockaddrInet4).Port), func() *net.TCPListener {
-		check(t, syscall.Listen(fd, 4096))
-		ln, err := net.FileListener(file)
-		check(t, err)
-		t.Cleanup(func() { _ = ln.Close() })
-		return ln.(*net.TCPListener)
-	}
+	return fmt.Sprint("127.0.0.1:", name.(*syscall.SockaddrInet4).Port)
 }

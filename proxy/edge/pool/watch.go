@@ -111,9 +111,9 @@ func (m *Member) turn(verdict health.Verdict, reason error) {
 		m.avoidUntil = time.Time{}
 	}
 	m.pool.mu.Unlock()
-	switch {
-	case verdict == was:
-	case verdict == health.Up:
+	switch verdict {
+	case was:
+	case health.Up:
 		slog.Info("a backend is up again", "listen", m.pool.name, "backend", m.text)
 	default:
 		slog.Warn("a backend is down", "listen", m.pool.name, "backend", m.text, "error", reason)
