@@ -3,6 +3,7 @@ package fanout
 import (
 	"runtime"
 	"sync"
+	"time"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	perWriter = 64
 	// perTurn is how many a writer takes at once.
 	perTurn = 16
+	// longestRun is how long a writer keeps its processor from requests and handoffs.
+	longestRun = 500 * time.Microsecond
 )
 
 // writers write to the subscribers that have news, oldest first. The longer one
@@ -56,11 +59,16 @@ func growStack() {
 
 func (w *writers) run() {
 	growStack()
+	began := time.Now()
 	var turn [perTurn]*Subscriber
 	for n := w.take(turn[:]); n > 0; n = w.take(turn[:]) {
 		for _, s := range turn[:n] {
 			s.scheduled.Store(false)
 			s.write()
+		}
+		if time.Since(began) > longestRun {
+			giveWay()
+			began = time.Now()
 		}
 	}
 }
