@@ -39,8 +39,8 @@ func TestANodesCertificateIsNoOperators(t *testing.T) {
 		return s.SetBalancing(t.Context(), on)
 	}
 	t.Run("it cannot change the fleet's settings", func(t *testing.T) {
-		if bug := testkit.KnownBug(t, "V46"); change(t, false) == nil {
-			bug.Errorf("gw3's certificate turned balancing off")
+		if change(t, false) == nil {
+			t.Errorf("gw3's certificate turned balancing off")
 		}
 	})
 

@@ -15,6 +15,7 @@ import (
 // That may be months old, so it says nothing of others to a store that has been restored without it.
 // It calls outdated if the node has lived since.
 func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members, outdated func()) error {
+	s.Heed(m.Members)
 	resp, err := s.txn(ctx, nil, clientv3.OpGet(stageKey))
 	g := resp.generation
 	if errors.Is(err, ErrNoFleet) ||
@@ -38,7 +39,7 @@ func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members
 	for _, f := range own.Fronts {
 		err = errors.Join(err, s.In(g).keepFrontDrained(ctx, f))
 	}
-	return errors.Join(err, s.In(g).keepDrained(ctx, own))
+	return errors.Join(err, unlessRefused(s.In(g).keepDrained(ctx, own)))
 }
 
 func (s *Store) keepFrontDrained(ctx context.Context, remembered fleet.Front) error {

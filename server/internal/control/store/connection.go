@@ -45,7 +45,8 @@ type connection struct {
 	cluster  atomic.Uint64 // the one that most of them are known to be in
 	choosing chan struct{} // held by the one request that is asking them all
 	trusted  atomic.Pointer[clientv3.Client]
-	latest   atomic.Pointer[mark] // that any answer has shown
+	latest   atomic.Pointer[mark]       // that any answer has shown
+	doubted  atomic.Pointer[Generation] // it has gone back in time, and the door has yet to discard it
 	answered atomic.Pointer[time.Time]
 	writes   atomic.Pointer[error] // the outcome of the last trial
 
@@ -114,6 +115,8 @@ func (c *connection) request(ctx context.Context, ask func(context.Context, *cli
 	defer cancel()
 	if err := ask(ctx, member); errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted {
 		return fmt.Errorf("the store refused a request (%w); run etcd with --max-request-bytes=%d", err, MaxRequestSize)
+	} else if status.Code(err) == codes.PermissionDenied {
+		return fmt.Errorf("%w: %s", ErrRefused, status.Convert(err).Message())
 	} else if errors.Is(err, rpctypes.ErrNoSpace) {
 		return ErrFull
 	} else if err != nil {

@@ -166,6 +166,7 @@ func (f *follower) deliver(revision int64, kvs []*mvccpb.KeyValue, changes ...*m
 		if u.Members, err = withMembers(f.members, kvs); err != nil {
 			return err
 		}
+		f.Heed(u.Members)
 	}
 	whole, badBase := holdingsIn(kvs, changes, f.buckets)
 	added, badClaims := decodeHoldings(kvs, newClaimsPrefix, f.buckets)

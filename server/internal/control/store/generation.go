@@ -73,6 +73,11 @@ func (s *Store) txn(ctx context.Context, conditions []clientv3.Cmp, ops ...clien
 	if s.generation != "" {
 		current = clientv3.Compare(clientv3.Value(generationKey), "=", string(s.generation))
 	}
+	if doubted := s.doubted.Load(); doubted != nil { // it may soon have made up the revisions that it lacked
+		if err := s.throughLog().discard(ctx, *doubted); s.doubted.Load() != nil {
+			return answer{}, err
+		}
+	}
 	before := *s.latest.Load()
 	a, err := s.commit(ctx, append(conditions, current), ops)
 	switch {
@@ -145,6 +150,14 @@ func (s *Store) discard(ctx context.Context, g Generation) error {
 	}
 	same := clientv3.Compare(clientv3.Value(generationKey), "=", string(g))
 	_, err := s.commit(ctx, []clientv3.Cmp{same}, []clientv3.Op{clientv3.OpDelete(root, clientv3.WithPrefix())})
+	if errors.Is(err, ErrRefused) {
+		s.doubted.Store(&g)
+	} else if err == nil {
+		s.doubted.Store(nil)
+	}
+	if s.doubted.Load() != nil {
+		return fmt.Errorf("%w: %v", ErrUnreachable, err) //nolint:errorlint // no caller may take this for a refusal that it can ignore
+	}
 	return errors.Join(ErrLost, err)
 }
 

@@ -22,16 +22,20 @@ func (s *Store) Members(ctx context.Context) (fleet.Members, error) {
 	if err != nil {
 		return fleet.Members{}, err
 	}
-	return withMembers(fleet.Members{}, results(resp, 0))
+	m, err := withMembers(fleet.Members{}, results(resp, 0))
+	s.Heed(m)
+	return m, err
 }
 
 // Named returns members that have only the named gateway, if it is known, and the fronts.
 func (s *Store) Named(ctx context.Context, gateway string) (fleet.Members, error) {
-	resp, err := s.txn(ctx, nil, getPrefix(versionsPrefix), getPrefix(frontsPrefix), clientv3.OpGet(gatewaysPrefix+gateway))
+	resp, err := s.txn(ctx, nil, getPrefix(versionsPrefix), getPrefix(frontsPrefix), clientv3.OpGet(gatewaysPrefix+gateway), getPrefix(revokedPrefix))
 	if err != nil {
 		return fleet.Members{}, err
 	}
-	return withMembers(fleet.Members{}, slices.Concat(results(resp, 0), results(resp, 1), results(resp, 2)))
+	m, err := withMembers(fleet.Members{}, slices.Concat(results(resp, 0), results(resp, 1), results(resp, 2), results(resp, 3)))
+	s.Heed(m)
+	return m, err
 }
 
 func results(resp answer, op int) []*mvccpb.KeyValue {
@@ -46,6 +50,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
 	m.Gone, m.Buried, m.Commits = slices.Clone(m.Gone), slices.Clone(m.Buried), slices.Clone(m.Commits)
 	m.FormerFronts, m.Ended, m.Missed = slices.Clone(m.FormerFronts), slices.Clone(m.Ended), slices.Clone(m.Missed)
+	m.Revoked = slices.Clip(m.Revoked)
 	for _, kv := range kvs {
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
@@ -66,6 +71,8 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 			m.Missed, err = withRecord(m.Missed, addr, kv.Value, func(addr string) string { return addr })
 		} else if strings.HasPrefix(string(kv.Key), commitsPrefix) {
 			m.Commits, err = withCommit(m.Commits, kv)
+		} else if strings.HasPrefix(string(kv.Key), revokedPrefix) {
+			m.Revoked, err = withRevocation(m.Revoked, kv.Value)
 		} else if strings.HasPrefix(string(kv.Key), egressPrefix) {
 			m.Egress, err = withEgress(m.Egress, kv)
 		} else if string(kv.Key) == rollTimeoutKey {

@@ -42,6 +42,7 @@ func (m *Memory) Take(u Update) {
 //
 // A memory may be stale, so of each gateway it says only that it is missing, its mode, and which incarnation has died.
 func (s *Store) Remind(ctx context.Context, m Memory, highest func() steering.Epoch) (g Generation, err error) {
+	s.Heed(m.Members)
 	err = s.confirming(func(s *Store) (err error) { g, err = s.remind(ctx, m, highest); return err })
 	return g, err
 }
@@ -66,7 +67,26 @@ func (s *Store) remind(ctx context.Context, m Memory, highest func() steering.Ep
 		}
 		return g, s.In(g).repeatVerdicts(ctx, m.Members)
 	}
-	return g, s.In(g).addMissing(ctx, m, highest())
+	if err = s.In(g).addMissing(ctx, m, highest()); errors.Is(err, ErrRefused) {
+		err = s.In(g).addLate(ctx, m)
+	}
+	return g, err
+}
+
+// addLate is for a memory that comes after the restoration, when the door no longer believes all of it.
+func (s *Store) addLate(ctx context.Context, m Memory) error {
+	if err := s.inBatches(ctx, append(putEnded(m, fleet.Members{}), putCommits(m.Members.Commits)...)); err != nil {
+		return err
+	}
+	return unlessRefused(s.keepDead(ctx, m.Members))
+}
+
+// unlessRefused is for a write that only some nodes may make, and that others will.
+func unlessRefused(err error) error {
+	if errors.Is(err, ErrRefused) {
+		return nil
+	}
+	return err
 }
 
 // repeatVerdicts marks as dying again whoever a backup has brought back to life. If
@@ -80,7 +100,7 @@ func (s *Store) repeatVerdicts(ctx context.Context, remembered fleet.Members) er
 		if err := s.discardIfUnburied(ctx, g); err != nil {
 			return err
 		}
-		if err := s.MarkDyingAgain(ctx, g); err != nil && !errors.Is(err, ErrConflict) {
+		if err := unlessRefused(s.MarkDyingAgain(ctx, g)); err != nil && !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
@@ -101,7 +121,7 @@ func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
 
 // recreate writes the fronts first, so that no barrier can pass without them, and the dead, so that no front reads the fleet without those.
 func (s *Store) recreate(ctx context.Context, m Memory) error {
-	first := slices.Concat(putEnded(m, fleet.Members{}), putFormer(m.Members.FormerFronts...), putMissed(m.Members.Missed...))
+	first := slices.Concat(putRevoked(m.Members.Revoked...), putEnded(m, fleet.Members{}), putFormer(m.Members.FormerFronts...), putMissed(m.Members.Missed...))
 	for _, f := range m.Members.Fronts {
 		first = append(first, putRememberedFront(f))
 	}
@@ -140,6 +160,7 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 	}
 	ops = append(ops, putEnded(m, stored)...)
 	ops = append(ops, putCommits(remembered.Commits)...)
+	ops = append(ops, putRevoked(slices.DeleteFunc(slices.Clone(remembered.Revoked), func(r fleet.Revocation) bool { return slices.Contains(stored.Revoked, r) })...)...)
 	ops = append(ops, putEgress(remembered.Egress)...)
 	if !remembered.Balancing && m.Generation != "" {
 		ops = append(ops, dropRememberedBalancing())

@@ -5,6 +5,7 @@
 //	/relay/layout                              the fleet's Layout; written with the generation
 //	/relay/floors/EPOCH                        no claim that the store has ever lost was this high
 //	/relay/dead/ADDR/INCARNATION               it may never join again
+//	/relay/doubts/ADDRS                        that host has asked to discard this generation; written by the door
 //	/relay/steering/stamp                      random; new with each write under steering/, but for those under members/
 //	/relay/steering/members/stamp              and with each of those
 //	/relay/steering/members/stage              after a loss: how far they are restored
@@ -22,6 +23,7 @@
 //	/relay/steering/members/ended/GENERATION   it came before this one
 //	/relay/steering/members/missed/ADDR        an operator has drained that host, whose disk may lack the order
 //	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation; a planner may add inherited claims
+//	/relay/steering/members/revoked/AT/...     certificates that count for less than they claim
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since
 //	/relay/steering/claims/ADDR                the claims that its last change added, for the fronts
 //	/relay/steering/barrier                    fronts answer a write to it in progress/
@@ -73,6 +75,8 @@ const (
 	buriedPrefix     = membersPrefix + "buried/"
 	formerPrefix     = membersPrefix + "former/"
 	endedPrefix      = membersPrefix + "ended/"
+	revokedPrefix    = membersPrefix + "revoked/"
+	doubtsPrefix     = root + "doubts/"
 	commitsPrefix    = membersPrefix + "commits/"
 	rollTimeoutKey   = membersPrefix + "roll-timeout"
 	newClaimsPrefix  = steeringPrefix + "claims/"

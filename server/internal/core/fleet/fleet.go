@@ -30,6 +30,12 @@ const (
 	Dead  Life = "dead"  // its lease has run out, so it can never send again
 )
 
+// Precedes reports whether l is the earlier stage.
+func (l Life) Precedes(later Life) bool {
+	order := []Life{Alive, Dying, Dead}
+	return slices.Index(order, l) < slices.Index(order, later)
+}
+
 // NeverBooted is the incarnation that holds a gateway's first buckets until it boots.
 const NeverBooted uint64 = 1
 
@@ -102,6 +108,8 @@ type Members struct {
 	// Commits were left by drains for targets that were away. They are here since
 	// every daemon remembers the members, and gives them back to a store that has lost them.
 	Commits []steering.Commit `json:",omitempty"`
+	// Revoked are in no order.
+	Revoked []Revocation `json:",omitempty"`
 	// Egress has the addresses that the fleet has gained since it began.
 	Egress []netip.Prefix `json:",omitempty"`
 	// Balancing says that the operator has switched automatic balancing on.
@@ -207,6 +215,7 @@ func (m Members) RoutineSince(before Members, self string) bool {
 	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && m.Versions == before.Versions &&
 		m.RollTimeout == before.RollTimeout && slices.Equal(m.Barred(), before.Barred()) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
 		slices.Equal(m.Ended, before.Ended) && slices.Equal(m.Missed, before.Missed) && slices.Equal(m.FormerFronts, before.FormerFronts) &&
+		slices.Equal(m.Revoked, before.Revoked) &&
 		slices.Equal(m.Commits, before.Commits) && slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 

@@ -24,6 +24,9 @@ const WireWithEgress = 3
 // WireWithStreams is the first in which a handoff's messages go on streams of their own.
 const WireWithStreams = 4
 
+// WireWithRoles is the first version in which a certificate must have a role, and the key of the signals can change.
+const WireWithRoles = 4
+
 // Maps is the shape and meaning of all that a daemon pins, its memo included.
 const Maps = 2
 

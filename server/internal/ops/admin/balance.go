@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/balance"
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -41,9 +40,7 @@ func (c *Client) SetBalancing(ctx context.Context, on bool) error {
 	if _, err := c.Members(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	return store.Retry(ctx, func() error { return c.store.SetBalancing(ctx, on) })
+	return insist(ctx, reachTimeout, func(ctx context.Context) error { return c.store.SetBalancing(ctx, on) })
 }
 
 // Balance asks every serving gateway.

@@ -188,7 +188,7 @@ func insist(ctx context.Context, patience time.Duration, try func(context.Contex
 		if err == nil || trouble == nil || ctx.Err() == nil {
 			trouble = err // and not that of a try which the deadline cut short
 		}
-		if errors.As(err, new(refusal)) || errors.Is(err, store.ErrLockedOut) || errors.Is(err, store.ErrFull) || status.Code(err) == codes.PermissionDenied {
+		if errors.As(err, new(refusal)) || errors.Is(err, store.ErrLockedOut) || errors.Is(err, store.ErrFull) || errors.Is(err, store.ErrRefused) || status.Code(err) == codes.PermissionDenied {
 			return nil
 		}
 		return err

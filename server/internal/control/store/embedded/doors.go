@@ -17,7 +17,7 @@ import (
 // Unix sockets in a private directory, each named after the address that it
 // stands for, and a door joins each of them to the network:
 //
-//	a client  ─TLS─> ADDR:2379 ─> ./ADDR:2379 ─> etcd
+//	a client  ─TLS─> ADDR:2379 ─> ./ADDR:2379 ─> guard.go ─> etcd
 //	a member  ─TLS─> ADDR:2380 ─> ./ADDR:2380 ─> etcd
 //	a member  ─TLS─> ADDR:2381 ─> ./ADDR:2381 ─> report.go
 //	etcd ─> ./OTHER:2380 ─TLS─> OTHER:2380
@@ -25,6 +25,7 @@ type doors struct {
 	listeners []net.Listener
 	callers   *lobby.Lobby
 	bookmark  *bookmark
+	guard     *guard
 }
 
 // socket is relative, because every member must know another by the same URL.
@@ -33,7 +34,7 @@ func socket(addr netip.Addr, port uint16) *url.URL {
 }
 
 func (m *member) openDoors(ctx context.Context) (d doors, err error) {
-	d.callers, d.bookmark = lobby.New(lobby.Seats), m.bookmark
+	d.callers, d.bookmark, d.guard = lobby.New(lobby.Seats), m.bookmark, m.guard
 	anybody := func(*tls.Conn) bool { return true }
 	err = errors.Join(
 		d.inwards(socket(m.Addr, store.ClientPort).Host, m.identity.Server("h2", "http/1.1"), anybody),
@@ -66,7 +67,7 @@ func (m *member) isPeer(caller *tls.Conn) bool {
 }
 
 func (d *doors) inwards(addr string, config *tls.Config, welcome func(*tls.Conn) bool) error {
-	callers, bookmark := d.callers, d.bookmark
+	callers, bookmark, guard := d.callers, d.bookmark, d.guard
 	return d.open("tcp", addr, func(conn net.Conn) {
 		var caller *tls.Conn
 		shake := func(conn net.Conn) error {
@@ -76,7 +77,9 @@ func (d *doors) inwards(addr string, config *tls.Config, welcome func(*tls.Conn)
 		if callers.Handshake(conn, shake) != nil || !welcome(caller) {
 			return
 		}
-		if etcd, err := net.Dial("unix", addr); err == nil {
+		etcd, forget, err := guard.dial(addr, caller.ConnectionState().PeerCertificates[0])
+		defer forget()
+		if err == nil {
 			splice(caller, fromEtcd{etcd, bookmark})
 		}
 	})

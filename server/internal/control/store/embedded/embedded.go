@@ -71,11 +71,12 @@ type member struct {
 	identity *pki.Identity
 	disk     disk
 	bookmark *bookmark
+	guard    *guard
 	asker    asker
 	report   atomic.Pointer[func() report]
 	shunned  atomic.Pointer[[]string] // by name; see shun.go
 
-	sealFailures rate.Sometimes
+	sealFailures, ruleFailures rate.Sometimes
 }
 
 // Run serves until ctx ends. It changes the working directory.
@@ -99,6 +100,10 @@ func Run(ctx context.Context, c Config) error {
 	c.Ready = sync.OnceFunc(c.Ready)
 	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id), sealFailures: rate.Sometimes{Interval: time.Minute}}
 	m.bookmark = &bookmark{path: c.socketDir() + ".bookmark", disk: m.disk}
+	m.guard, m.ruleFailures.Interval = &guard{id: id, log: c.Log, refusals: rate.Sometimes{First: 10, Interval: 10 * time.Second}}, time.Minute
+	if err := m.recallRules(); err != nil {
+		m.Log.Warn("cannot read which certificates are revoked, so the store must say", "error", err)
+	}
 	defer m.asker.CloseIdleConnections()
 	for {
 		if err := m.run(ctx); ctx.Err() != nil {
@@ -159,6 +164,7 @@ var errStartOver = errors.New("it is of no more use")
 // live runs one identity of the member.
 func (m *member) live(ctx context.Context) error {
 	cfg := m.etcd()
+	cfg.GRPCAdditionalServerOptions = m.guard.options()
 	defer m.shunned.Store(nil)
 	unbroken := m.isUnbroken()
 	// etcd may cut a torn record off the log. And others start in the belief that one which waits will stay out, though it is restarted.
@@ -186,6 +192,8 @@ func (m *member) live(ctx context.Context) error {
 		return fmt.Errorf("start etcd: %w", err)
 	}
 	defer stop(etcd)
+	m.guard.server.Store(etcd.Server)
+	defer m.guard.server.Store(nil)
 	if unbroken {
 		if err := m.bookmark.keep(); err != nil {
 			return err
@@ -198,6 +206,7 @@ func (m *member) live(ctx context.Context) error {
 	offering.Go(func() { m.offerSalvage(ctx) })
 	offering.Go(func() { tendSpace(ctx, etcd.Server, m.Log) })
 	offering.Go(func() { tendCorruption(ctx, etcd.Server, m.Log) })
+	offering.Go(func() { m.tendRules(ctx, etcd.Server) })
 	offering.Go(func() { m.noteZone(ctx, etcd.Server) })
 	return m.tend(ctx, etcd)
 }

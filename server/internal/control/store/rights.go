@@ -1,0 +1,223 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidewater/relay/server/internal/core/fleet"
+)
+
+// ErrRefused says that the door of "relay store" does not let this certificate do that.
+var ErrRefused = errors.New("the store refuses")
+
+// A Writer is a gateway or a front at the store's door. Operators and the store's members are not asked what they write.
+type Writer struct {
+	Roles fleet.Roles
+	Addrs []netip.Addr // in its certificate. Its name there need not be its name in the fleet
+	// Read returns the keys from key up to end, or just key if end is empty, as they are before the write.
+	Read func(key, end string) []*mvccpb.KeyValue
+}
+
+// A write puts a value, or deletes the keys that begin with key.
+type write struct {
+	key    string
+	name   string // what follows the rule's prefix
+	value  []byte
+	delete bool
+}
+
+// A rule says who may write a key, or if that ends with a slash, the keys under it.
+type rule struct {
+	key    string
+	roles  fleet.Roles
+	may    func(Writer, write) bool
+	leased bool // a lease is a deletion for later
+}
+
+const nodes = fleet.GatewayRole | fleet.FrontRole
+
+// rules has all that a node may write to a store that is whole.
+var rules = []rule{
+	{key: membersStampKey, roles: nodes, may: puts}, // one that began again would show the store to be a backup
+	{key: steeringStampKey, roles: nodes, may: puts},
+	{key: barrierKey, roles: nodes, may: puts},
+	{key: neverKey, roles: nodes, may: always},
+
+	// Its own.
+	{key: gatewaysPrefix, roles: nodes, may: Writer.mayEditGateway},
+	{key: newClaimsPrefix, roles: fleet.GatewayRole, may: Writer.isAtAddr},
+	{key: witnessedPrefix, roles: fleet.GatewayRole, may: namesNoOther(gatewaysPrefix)},
+	{key: removedPrefix, roles: fleet.GatewayRole, may: func(w Writer, c write) bool { return c.delete && w.isAtAddr(c) }},
+	{key: frontsPrefix, roles: fleet.FrontRole, may: Writer.mayEditFront},
+	{key: enrolledPrefix, roles: fleet.FrontRole, may: Writer.mayEnrol},
+	{key: formerPrefix, roles: fleet.FrontRole, may: func(w Writer, c write) bool { return puts(w, c) && w.isAtAddr(c) }},
+	{key: progressPrefix, roles: fleet.FrontRole, may: namesNoOther(frontsPrefix)},
+	{key: reportsPrefix, roles: fleet.FrontRole, may: namesNoOther(frontsPrefix), leased: true},
+	{key: missedPrefix, roles: nodes, may: Writer.mayEditOrder},
+	{key: oldMissedPrefix, roles: nodes, may: Writer.mayEditOrder},
+
+	// Signs of life, which a successor gives for another.
+	{key: presentPrefix, roles: fleet.GatewayRole, may: puts, leased: true},
+	{key: hearsayPrefix, roles: fleet.GatewayRole, may: puts, leased: true},
+	{key: sightingsPrefix, roles: fleet.GatewayRole, may: puts},
+
+	// Failover, which any node may plan.
+	{key: basesPrefix, roles: nodes, may: always},
+	{key: changesPrefix, roles: nodes, may: always},
+	{key: commitsPrefix, roles: nodes, may: always},
+	{key: successionKey, roles: nodes, may: puts},
+	{key: standInKey, roles: nodes, may: puts},
+	{key: root + "planned", roles: nodes, may: puts},
+	{key: membersPrefix + "called", roles: nodes, may: puts},
+
+	// What is still worth hearing from one who has missed a restoration. Fronts judge deaths in any case.
+	{key: endedPrefix, roles: nodes, may: func(w Writer, c write) bool { return puts(w, c) && w.isPast(c) }},
+	{key: deadPrefix, roles: fleet.FrontRole, may: puts},
+	{key: buriedPrefix, roles: fleet.FrontRole, may: puts},
+}
+
+// Check returns an error that names the first of ops which w may not carry out.
+func (w Writer) Check(ops []*pb.RequestOp) error {
+	key := w.firstRefused(ops)
+	if key == "" || w.believesMemories() && !slices.ContainsFunc(flatten(ops), endsGeneration) {
+		return nil
+	}
+	return fmt.Errorf("a certificate for %v at %v may not write %q", w.Roles, w.Addrs, key)
+}
+
+// believesMemories reports whether the store is empty or being restored, for then any node may put anything back.
+func (w Writer) believesMemories() bool { return w.get(generationKey) == nil || w.get(stageKey) != nil }
+
+// flatten returns the puts and deletions of every branch.
+func flatten(ops []*pb.RequestOp) (writes []*pb.RequestOp) {
+	for _, op := range ops {
+		if t := op.GetRequestTxn(); t != nil {
+			writes = slices.Concat(writes, flatten(t.Success), flatten(t.Failure))
+		} else if op.GetRequestRange() == nil {
+			writes = append(writes, op)
+		}
+	}
+	return writes
+}
+
+func (w Writer) firstRefused(ops []*pb.RequestOp) string {
+	for _, op := range flatten(ops) {
+		put, del := op.GetRequestPut(), op.GetRequestDeleteRange()
+		c := write{key: string(put.GetKey()) + string(del.GetKey()), value: put.GetValue(), delete: del != nil}
+		i := slices.IndexFunc(rules, func(r rule) bool {
+			return c.key == r.key || strings.HasSuffix(r.key, "/") && strings.HasPrefix(c.key, r.key)
+		})
+		if i < 0 {
+			return cmp.Or(c.key, "no key")
+		}
+		r, end := rules[i], string(del.GetRangeEnd())
+		c.name = c.key[len(r.key):]
+		// Only a log of changes is deleted as a range.
+		inRange := end == "" || r.key == changesPrefix && strings.Count(c.name, "/") == 2 && end == clientv3.GetPrefixRangeEnd(c.key)
+		if !inRange || put.GetIgnoreValue() || put.GetLease() != 0 && !r.leased || !w.Roles.HasAny(r.roles) || !r.may(w, c) {
+			return c.key
+		}
+	}
+	return ""
+}
+
+func always(Writer, write) bool   { return true }
+func puts(_ Writer, c write) bool { return !c.delete }
+
+func (w Writer) get(key string) *mvccpb.KeyValue {
+	for _, kv := range w.Read(key, "") {
+		return kv
+	}
+	return nil
+}
+
+func (w Writer) under(prefix string) []*mvccpb.KeyValue {
+	return w.Read(prefix, clientv3.GetPrefixRangeEnd(prefix))
+}
+
+// record decodes what is stored at key, if anything is.
+func (w Writer) record(key string, into any) (found bool) {
+	kv := w.get(key)
+	return kv != nil && json.Unmarshal(kv.Value, into) == nil
+}
+
+func (w Writer) has(addr netip.Addr) bool { return slices.Contains(w.Addrs, addr) }
+
+// isAtAddr is for the keys that begin with an address.
+func (w Writer) isAtAddr(c write) bool {
+	text, _, _ := strings.Cut(c.name, "/")
+	addr, err := netip.ParseAddr(text)
+	return err == nil && w.has(addr)
+}
+
+// namesNoOther is for the keys that have the name of one of those records.
+func namesNoOther(records string) func(Writer, write) bool {
+	return func(w Writer, c write) bool {
+		var named struct{ Addr netip.Addr }
+		return !w.record(records+c.name, &named) || w.has(named.Addr)
+	}
+}
+
+func (w Writer) mayEditGateway(c write) bool {
+	var was, is fleet.Gateway
+	known := w.record(c.key, &was)
+	remembered := !known || was.Incarnation == fleet.Missing // it is at most somebody's memory
+	if c.delete {
+		return remembered
+	} else if json.Unmarshal(c.value, &is) != nil || is.Name != c.name || is.Peer == was.Peer && !remembered && is.Life.Precedes(was.Life) {
+		return false
+	}
+	if w.Roles.HasAny(fleet.GatewayRole) && w.has(is.Addr) && (remembered || w.has(was.Addr)) {
+		return true
+	}
+	was.Returning, was.Bypassed, was.OnlyBypassed = is.Returning, is.Bypassed, is.OnlyBypassed
+	if w.Roles.HasAny(fleet.FrontRole) {
+		was.Life, was.Unheard = is.Life, is.Unheard
+	}
+	return known && is == was
+}
+
+func (w Writer) mayEditFront(c write) bool {
+	var is fleet.Front
+	return namesNoOther(frontsPrefix)(w, c) && (c.delete || json.Unmarshal(c.value, &is) == nil && is.Name == c.name && w.has(is.Addr))
+}
+
+func (w Writer) mayEnrol(c write) bool {
+	c.name = c.name[strings.LastIndex(c.name, "/")+1:]
+	return puts(w, c) && w.isAtAddr(c)
+}
+
+// mayEditOrder lets a front drop the order of a host that it sees serving.
+func (w Writer) mayEditOrder(c write) bool {
+	if w.isAtAddr(c) {
+		return c.delete || string(c.value) == strconv.Quote(c.name)
+	} else if !c.delete || !w.Roles.HasAny(fleet.FrontRole) {
+		return false
+	}
+	members, _ := withMembers(fleet.Members{}, w.under(membersPrefix))
+	return slices.Contains(members.LiftedSinceMissed(), c.name)
+}
+
+// isPast keeps a node from saying that this very generation has ended, for which every other would empty the store.
+func (w Writer) isPast(c write) bool {
+	var g string
+	return json.Unmarshal(c.value, &g) == nil && g == c.name && g != w.Generation()
+}
+
+// Generation returns the store's, if it has one.
+func (w Writer) Generation() string {
+	if kv := w.get(generationKey); kv != nil {
+		return string(kv.Value)
+	}
+	return ""
+}
