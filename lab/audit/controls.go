@@ -74,6 +74,7 @@ func removal(r *round) {
 	}
 	r.expectStates("C17", "", "gw3", "gw4")
 	r.reopen("gw4")
+	r.fault("renew-cert gw3 & renew-cert gw4 & renew-cert front3")
 	r.fault("restart gw3 & restart gw4 --wipe & restart front3")
 	r.expectStates("C17", "serving", gateways...)
 	r.rebalance()

@@ -125,6 +125,10 @@ var kinds = ifPossible([]kind{
 	// For longer than any timer.
 	{"long-kill-agents", 1, several(gateway, front, store), alone, unmanaged, pastGrace, killDaemon},
 	{"long-filter", 1, several(gateway, front, store), alone, unmanaged, pastGrace, filter},
+
+	// An operator takes powers back.
+	{"rekey", 3, oneOf(gateway, front), alone, unmanaged, upTo(2 * time.Second), rekey},
+	{"remove-gateway", 1, aGateway, alone, dark, upTo(time.Second), removeGateway},
 })
 
 // Kinds returns the names of the faults.

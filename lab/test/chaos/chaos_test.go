@@ -24,7 +24,7 @@ var (
 	sickOrBuried = slices.DeleteFunc(chaos.Kinds(), func(kind string) bool {
 		return !slices.Contains([]string{"hung-target", "bare-target", "full-target", "bury-gateway"}, kind)
 	})
-	apart = append([]string{"lose-target"}, sickOrBuried...)
+	apart = append([]string{"lose-target", "rekey", "remove-gateway"}, sickOrBuried...)
 )
 
 func TestEveryKindOfFaultOnce(t *testing.T) {
@@ -43,6 +43,16 @@ func TestDrainsGoRoundSickTargetsAndAGatewayComesBackFromDeath(t *testing.T) {
 	expectKept(t, report)
 	if len(report.Struck) != len(sickOrBuried) {
 		t.Errorf("want every kind of %v; got %v", sickOrBuried, report.Struck)
+	}
+}
+
+func TestKeysChangeAndGatewaysAreRemovedAmongOtherFaults(t *testing.T) {
+	t.Parallel()
+	only := []string{"rekey", "remove-gateway", "kill-agents", "isolate-gateway", "kill-front", "wipe-all-stores"}
+	report := run(t, labtest.BinDir(t), "", "--connections 200 --churn 10 --round 2s --grace 10s --faults 12 --only "+strings.Join(only, ","))
+	expectKept(t, report)
+	if len(report.Struck) != len(only) {
+		t.Errorf("want every kind of %v; got %v", only, report.Struck)
 	}
 }
 

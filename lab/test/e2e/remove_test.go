@@ -56,6 +56,7 @@ func TestAGatewayIsRemovedOnlyOnceNoClientNeedsIt(t *testing.T) {
 	f.expectNoKeys("gw1", addr+"/")
 	f.MustRelay("drain", "gw2")
 
+	f.MustRelay("lab", "fault", "renew-cert", "gw1")
 	f.MustRelay("lab", "fault", "restart-agent", "gw1")
 	eventually(t, "the new gw1 had workers", func() bool { g := f.gateway("gw1"); return g.State == "serving" && g.Listeners > 0 })
 	f.expectNoKeys("removed")
@@ -78,6 +79,7 @@ func TestAGatewayThatDiedIsRemovedOnceItsBucketsHaveHeirs(t *testing.T) {
 	}
 	f.expectNoKeys("gw1", addr.String()+"/")
 	clients := crowd.Gather(t, f.Fleet, 150)
+	f.MustRelay("lab", "fault", "renew-cert", "gw1")
 	f.MustRelay("lab", "fault", "restart", "gw1")
 	f.MustRelay("drain", "gw2", "--to", "gw1")
 	f.powerOff("gw2")
@@ -90,6 +92,7 @@ func TestARemovedFrontHoldsNothingUpAndCountsAgainIfItReturns(t *testing.T) {
 	f.MustRelay("drain", "gw2")
 	f.powerOff("gw2")
 	f.MustRelay("remove", "gw2") // a drain and a death leave all of a front's keys
+	f.MustRelay("lab", "fault", "renew-cert", "gw2")
 	f.MustRelay("lab", "fault", "restart", "gw2")
 	f.fails(1, words("remove front2"), "its daemon is running")
 	f.MustRelay("lab", "fault", "kill-agent", "front2")
@@ -108,6 +111,7 @@ func TestARemovedFrontHoldsNothingUpAndCountsAgainIfItReturns(t *testing.T) {
 		t.Errorf("the store has %v, and should have only front2's enrolment", keys)
 	}
 
+	f.MustRelay("lab", "fault", "renew-cert", "front2")
 	f.MustRelay("lab", "fault", "restart-agent", "front2")
 	eventually(t, "front2 was in the route", func() bool { return len(must(f.RoutedFronts())) == 2 })
 	if members := must(f.store().Members(t.Context())); len(members.Fronts) != 2 {

@@ -59,6 +59,7 @@ func TestAFrontThatReturnsToFindItsNameInUseWithdraws(t *testing.T) {
 	r.Do("kill-agent", "front1")
 	r.Do("cut", "front1")
 	r.MustRelay("remove", "front1")
+	r.Do("renew-cert", "front1")
 	r.Check(r.Store.AddFront(t.Context(), fleet.Front{Name: "front1", Addr: netip.MustParseAddr("198.18.1.99"), Mode: fleet.Drained}))
 	r.Do("heal", "front1")
 	r.Eventually("the router used front1 again", func() bool { return r.Routed("front1") })

@@ -76,7 +76,10 @@ func expectRemovalToLast(t *testing.T, remind func(*rig.Rig)) {
 	r.MustRelay("drain", "gw3")
 	time.Sleep(3 * time.Second) // for every daemon to remember it
 	r.Do("kill-agent", "gw2", "gw3")
-	r.MustRelay("remove", "gw3")
+	if removal := r.Relay("remove", "gw3"); removal.Code != 1 || !strings.Contains(removal.Stderr, "gw3 is removed") || !strings.Contains(removal.Stderr, "gw2 does not answer") {
+		t.Fatalf("it should be removed, and the new key wait for gw2: %+v", removal)
+	}
+	r.Do("renew-cert", "gw3")
 	r.Background("gw3", renamed...)
 	r.Eventually("gw9 joined", func() bool { return r.Record("gw9").TakesBuckets() })
 	time.Sleep(3 * time.Second)

@@ -68,6 +68,7 @@ func TestADrainDoesNotRelyOnAFrontThatAGateHasNotAccepted(t *testing.T) {
 	s.MustRelay("drain", "front2")
 	s.Do("kill", "front2")
 	s.MustRelay("remove", "front2")
+	s.Do("renew-cert", "front2")
 	s.Do("cut", "gw1")
 	s.Do("restart", "front2")
 	s.Eventually("front2 was preferred", func() bool { return s.front("front2").Announcement == "preferred" })

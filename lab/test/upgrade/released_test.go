@@ -2,9 +2,12 @@ package upgrade
 
 import (
 	"encoding/json"
+	"os"
 	"testing"
 
+	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -12,6 +15,14 @@ import (
 func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	t.Parallel()
 	f := startReleased(t, lastRelease, lab.Options{Gateways: 3, Fronts: 2, Stores: 3, Workers: 1, Proxy: true})
+	authority, err := pki.OpenAuthority(f.Dir() + "/authority")
+	check(t, err)
+	_, operator := f.Access()
+	nodes := []string{"gw1", "gw2", "gw3", "front1", "front2", "store1", "store2", "store3"}
+	check(t, authority.IssueFor(pki.Lifetime, 0, operator, "operator")) // that release's certificates have no roles
+	for _, name := range nodes {
+		check(t, authority.IssueFor(pki.Lifetime, 0, f.Dir()+"/nodes/"+name+"/certs", name, f.MustStatus().Node(name).Addrs...))
+	}
 	crowds := []*crowd.Crowd{crowd.Gather(t, f.Fleet, 60), crowd.GatherFans(t, f.Fleet, 30), gatherReaders(t, f.Fleet, 30)}
 	checkClients := func() {
 		t.Helper()
@@ -72,6 +83,13 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	f.fault("restart-workers", "gw1", "gw3") // which leaves new workers under an old agent
 	moveAll("gw1", "gw3")
 	f.roll("gw3")
+	refused(t, f.try("raise-version"), "lacks the role")
+	f.fault("renew-cert", nodes...)
+	stale := t.TempDir()
+	check(t, os.CopyFS(stale, os.DirFS(operator)))
+	f.do("certs", "issue", "--authority", f.Dir()+"/authority", "--out", f.Dir(), "--role", "operator", "operator")
 	f.do("raise-version")
+	stores, _ := f.Access()
+	refused(t, labtest.Run(t, f.Command("gw1", current(t), "status", "--store", stores[0].String(), "--certs", stale)), "certificate")
 	moveAll("gw1", "gw3")
 }

@@ -11,12 +11,13 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 )
 
 func newCertsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "certs", Short: "Make a fleet's certificates, if you have no authority of your own"}
-	cmd.AddCommand(newAuthorityCommand(), newIssueCommand())
+	cmd := &cobra.Command{Use: "certs", Short: "Make a fleet's certificates, if you have no authority of your own, or revoke one"}
+	cmd.AddCommand(newAuthorityCommand(), newIssueCommand(), newRevokeCommand())
 	return cmd
 }
 
@@ -81,6 +82,29 @@ address gets the role operator, and one with an address gets gateway, front and 
 	cmd.Flags().StringVar(&out, "out", ".", "the `directory` in which to make them")
 	listFlag(cmd, &roleNames, "role", "what the holders may do: operator, gateway, front or store, or several with commas")
 	require(cmd, "authority")
+	return cmd
+}
+
+func newRevokeCommand() *cobra.Command {
+	var flags operatorFlags
+	cmd := &cobra.Command{
+		Use:   "revoke NAME|ADDRESS",
+		Short: "Revoke an operator's certificates, or those of a host that has left",
+		Long: `Revoke the certificates that have been issued so far to the operator with that name, or for an address
+at which the fleet has no node, and run 'relay rekey'. One that is issued later works.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return flags.withFleet(func(c *admin.Client) error {
+				if err := c.Revoke(cmd.Context(), args[0]); err != nil {
+					return err
+				} else if err := c.Rekey(cmd.Context()); err != nil {
+					return fmt.Errorf("the revocation is stored, but %w", err)
+				}
+				return flags.report(map[string]string{"name": args[0], "state": "revoked"}, "Revoked the certificates of %s.", args[0])
+			})
+		},
+	}
+	flags.register(cmd)
 	return cmd
 }
 

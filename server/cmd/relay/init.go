@@ -54,6 +54,9 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			defer s.Close()
+			if pki.RolesIn(id.Certificate()) == 0 {
+				return errors.New("this certificate has no role, and a new fleet admits none that lacks one; renew them all with 'relay certs issue --role'")
+			}
 			if err := refuseLiveFleet(cmd.Context(), id, gateways); err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	group("operate", "Operate a fleet:", newStatusCommand(), newWhereCommand(), newDrainCommand(), newCancelCommand(), newUndrainCommand(),
-		newRollCommand(), newDeadCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newBalanceCommand(), newEgressCommand(), newRaiseCommand())
+		newRollCommand(), newDeadCommand(), newRemoveCommand(), newMoveCommand(), newRebalanceCommand(), newBalanceCommand(), newEgressCommand(), newRaiseCommand(), newRekeyCommand())
 	group("run", "Run a fleet:", newSetupCommand(), newJoinCommand(), newCertsCommand(), newInitCommand(), newStoreCommand(), newFrontCommand(), newAgentCommand(), newHostCommand(), newDoctorCommand())
 	group("try", "Try it out:", newLabCommand())
 	root.AddCommand(newVersionCommand(), newRollGuardCommand())

@@ -18,7 +18,8 @@ func newRaiseCommand() *cobra.Command {
 		Long: `Have the fleet use the newest versions that this build speaks. Run it when every node is upgraded,
 and you will not go back: it cannot be undone, and afterwards the older build refuses to start.
 
-It refuses while any agent or front is too old or does not answer, and names it. It is safe to run again.`,
+It refuses while any agent or front is too old or does not answer, or a certificate has no role, and names it.
+It is safe to run again.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return flags.withFleet(func(c *admin.Client) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 )
@@ -19,7 +20,8 @@ func newRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove GATEWAY|FRONT",
 		Short: "Take a gateway or a front out of the fleet for good",
-		Long: `Take a gateway or a front out of the fleet for good. Its name and address may then be used again.
+		Long: `Take a gateway or a front out of the fleet for good. It revokes the host's certificates,
+and runs 'relay rekey'. The name and the address may then be used again, with a new certificate.
 
 First drain it and power it off. The command waits up to 30 s for
 the fleet to notice, and refuses while any client could depend on the node.`,
@@ -29,12 +31,15 @@ the fleet to notice, and refuses while any client could depend on the node.`,
 				return cli.BadUsage(errors.New("--role is gateway or front"))
 			}
 			return flags.withFleet(func(c *admin.Client) error {
-				role, err := remove(cmd.Context(), c, args[0], role)
+				role, kept, err := remove(cmd.Context(), c, args[0], role)
 				if err != nil {
 					return err
 				}
-				return flags.report(map[string]string{"name": args[0], "role": role, "state": "removed"},
-					"Removed the %s %s. If its daemon is ever started again, it joins as a new one.", role, args[0])
+				also := "To join again, its host needs a new certificate."
+				if kept != 0 {
+					also = fmt.Sprintf("Its host is still in use, so its certificate keeps any of these roles that it has: %v.", kept)
+				}
+				return flags.report(map[string]string{"name": args[0], "role": role, "state": "removed"}, "Removed the %s %s. %s", role, args[0], also)
 			})
 		},
 	}
@@ -43,20 +48,22 @@ the fleet to notice, and refuses while any client could depend on the node.`,
 	return cmd
 }
 
-func remove(ctx context.Context, c *admin.Client, name, role string) (string, error) {
+func remove(ctx context.Context, c *admin.Client, name, role string) (_ string, kept fleet.Roles, _ error) {
 	m, err := c.Members(ctx)
 	if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	_, isGateway := m.Named(name)
 	front, isFront := m.FrontNamed(name)
 	switch {
 	case role == "" && isGateway && isFront:
-		return "", cli.BadUsage(fmt.Errorf("%s is both a gateway and a front; say which, with --role", name))
+		return "", 0, cli.BadUsage(fmt.Errorf("%s is both a gateway and a front; say which, with --role", name))
 	case role != "front" && isGateway:
-		return "gateway", c.RemoveGateway(ctx, name)
+		kept, err = c.RemoveGateway(ctx, name)
+		return "gateway", kept, err
 	case role != "gateway" && isFront:
-		return "front", c.RemoveFront(ctx, front)
+		kept, err = c.RemoveFront(ctx, front)
+		return "front", kept, err
 	}
-	return "", fmt.Errorf("the fleet has no such %s as %q; see 'relay status'", cmp.Or(role, "gateway or front"), name)
+	return "", 0, fmt.Errorf("the fleet has no such %s as %q; see 'relay status'", cmp.Or(role, "gateway or front"), name)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -143,4 +144,12 @@ func (c *connection) member(ctx context.Context) (*clientv3.Client, error) {
 		return member, nil
 	}
 	return c.choose(ctx)
+}
+
+// HostPorts returns where it reaches the members.
+func (c *connection) HostPorts() (all []string) {
+	for _, member := range c.members {
+		all = append(all, strings.TrimPrefix(member.Endpoints()[0], "https://"))
+	}
+	return all
 }

@@ -73,6 +73,8 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 			m.Commits, err = withCommit(m.Commits, kv)
 		} else if strings.HasPrefix(string(kv.Key), revokedPrefix) {
 			m.Revoked, err = withRevocation(m.Revoked, kv.Value)
+		} else if strings.HasPrefix(string(kv.Key), keysPrefix) {
+			m.Keys, err = withKeys(m.Keys, kv.Value)
 		} else if strings.HasPrefix(string(kv.Key), egressPrefix) {
 			m.Egress, err = withEgress(m.Egress, kv)
 		} else if string(kv.Key) == rollTimeoutKey {

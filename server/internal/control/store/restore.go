@@ -121,7 +121,7 @@ func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
 
 // recreate writes the fronts first, so that no barrier can pass without them, and the dead, so that no front reads the fleet without those.
 func (s *Store) recreate(ctx context.Context, m Memory) error {
-	first := slices.Concat(putRevoked(m.Members.Revoked...), putEnded(m, fleet.Members{}), putFormer(m.Members.FormerFronts...), putMissed(m.Members.Missed...))
+	first := slices.Concat(putRevoked(m.Members.Revoked...), putKeys(m.Members.Keys), putEnded(m, fleet.Members{}), putFormer(m.Members.FormerFronts...), putMissed(m.Members.Missed...))
 	for _, f := range m.Members.Fronts {
 		first = append(first, putRememberedFront(f))
 	}
@@ -154,15 +154,24 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 	}
 	remembered.Gateways = slices.DeleteFunc(slices.Clone(remembered.Gateways), func(g fleet.Gateway) bool { return removed.has(g.AsMissing()) })
 	floor := clientv3.OpPut(fmt.Sprintf("%s%010d", floorPrefix, placement.Floor(highest, len(remembered.Ended))), "")
+	stage, err := s.Stage(ctx)
+	if err != nil {
+		return err
+	}
 	var ops []clientv3.Op
-	for _, untilWhole := range append(putMissed(remembered.Missed...), floor) {
-		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{untilWhole}))
+	if stage != fleet.Whole { // or they would do nothing, and the door would refuse them
+		for _, untilWhole := range append(putMissed(remembered.Missed...), floor) {
+			ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(stageKey, 0)}, nil, []clientv3.Op{untilWhole}))
+		}
 	}
 	ops = append(ops, putEnded(m, stored)...)
 	ops = append(ops, putCommits(remembered.Commits)...)
 	ops = append(ops, putRevoked(slices.DeleteFunc(slices.Clone(remembered.Revoked), func(r fleet.Revocation) bool { return slices.Contains(stored.Revoked, r) })...)...)
 	ops = append(ops, putEgress(remembered.Egress)...)
-	if !remembered.Balancing && m.Generation != "" {
+	if remembered.Keys.Serial > stored.Keys.Serial {
+		ops = append(ops, putKeys(remembered.Keys)...)
+	}
+	if !remembered.Balancing && m.Generation != "" && stage != fleet.Whole {
 		ops = append(ops, dropRememberedBalancing())
 	}
 	if remembered.Rolling {

@@ -92,7 +92,7 @@ func (w Writer) Check(ops []*pb.RequestOp) error {
 	if key == "" || w.believesMemories() && !slices.ContainsFunc(flatten(ops), endsGeneration) {
 		return nil
 	}
-	return fmt.Errorf("a certificate for %v at %v may not write %q", w.Roles, w.Addrs, key)
+	return fmt.Errorf("a certificate for %v may not write %q", w.Roles, key)
 }
 
 // believesMemories reports whether the store is empty or being restored, for then any node may put anything back.

@@ -461,7 +461,8 @@ type Build struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Newest        *Versions              `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
-	Pinned        *Versions              `protobuf:"bytes,3,opt,name=pinned,proto3" json:"pinned,omitempty"` // the fleet's, as this daemon remembers them without the store
+	Pinned        *Versions              `protobuf:"bytes,3,opt,name=pinned,proto3" json:"pinned,omitempty"`                         // the fleet's, as this daemon remembers them without the store
+	KeySerial     int64                  `protobuf:"varint,4,opt,name=key_serial,json=keySerial,proto3" json:"key_serial,omitempty"` // of the keys that its kernel signs with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +516,13 @@ func (x *Build) GetPinned() *Versions {
 		return x.Pinned
 	}
 	return nil
+}
+
+func (x *Build) GetKeySerial() int64 {
+	if x != nil {
+		return x.KeySerial
+	}
+	return 0
 }
 
 type Versions struct {
@@ -3533,11 +3541,13 @@ const file_relay_proto_rawDesc = "" +
 	"\x05holds\x18\x14 \x03(\tR\x05holds\x12\x16\n" +
 	"\x06needed\x18\x15 \x01(\tR\x06needed\x12\x19\n" +
 	"\bclock_ns\x18\x0f \x01(\x03R\aclockNs\x12(\n" +
-	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\"y\n" +
+	"\x05build\x18\x1e \x01(\v2\x12.relay.fleet.BuildR\x05build\"\x98\x01\n" +
 	"\x05Build\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06newest\x18\x02 \x01(\v2\x15.relay.fleet.VersionsR\x06newest\x12-\n" +
-	"\x06pinned\x18\x03 \x01(\v2\x15.relay.fleet.VersionsR\x06pinned\"8\n" +
+	"\x06pinned\x18\x03 \x01(\v2\x15.relay.fleet.VersionsR\x06pinned\x12\x1d\n" +
+	"\n" +
+	"key_serial\x18\x04 \x01(\x03R\tkeySerial\"8\n" +
 	"\bVersions\x12\x12\n" +
 	"\x04wire\x18\x01 \x01(\rR\x04wire\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\rR\arecords\"J\n" +

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/version"
 )
 
@@ -46,10 +47,10 @@ func checkVersion(ctx context.Context) error {
 	return nil
 }
 
-// ThisBuild describes a daemon that has pinned those versions as its fleet's.
-func ThisBuild(pinned version.Fleet) *Build {
+// ThisBuild describes a daemon that has pinned those members as its fleet's.
+func ThisBuild(pinned fleet.Members) *Build {
 	encode := func(v version.Fleet) *Versions { return &Versions{Wire: v.Wire, Records: v.Records} }
-	return &Build{Name: version.Build(), Newest: encode(version.Newest()), Pinned: encode(pinned)}
+	return &Build{Name: version.Build(), Newest: encode(version.Newest()), Pinned: encode(pinned.Versions), KeySerial: pinned.Keys.Serial}
 }
 
 // DecodeVersions takes nil for versions that are not known.

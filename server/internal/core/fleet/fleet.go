@@ -110,6 +110,8 @@ type Members struct {
 	Commits []steering.Commit `json:",omitempty"`
 	// Revoked are in no order.
 	Revoked []Revocation `json:",omitempty"`
+	// Keys sign the signals.
+	Keys steering.Keys `json:",omitzero"`
 	// Egress has the addresses that the fleet has gained since it began.
 	Egress []netip.Prefix `json:",omitempty"`
 	// Balancing says that the operator has switched automatic balancing on.
@@ -215,7 +217,7 @@ func (m Members) RoutineSince(before Members, self string) bool {
 	return m.Balancing == before.Balancing && m.Rolling == before.Rolling && m.Versions == before.Versions &&
 		m.RollTimeout == before.RollTimeout && slices.Equal(m.Barred(), before.Barred()) && slices.EqualFunc(m.Fronts, before.Fronts, sameHost) &&
 		slices.Equal(m.Ended, before.Ended) && slices.Equal(m.Missed, before.Missed) && slices.Equal(m.FormerFronts, before.FormerFronts) &&
-		slices.Equal(m.Revoked, before.Revoked) &&
+		slices.Equal(m.Revoked, before.Revoked) && m.Keys == before.Keys &&
 		slices.Equal(m.Commits, before.Commits) && slices.Equal(m.Removed, before.Removed) && slices.EqualFunc(m.Gateways, before.Gateways, routine)
 }
 

@@ -67,7 +67,7 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 		Mode: string(s.members.Mode()), Peer: wire.EncodePeer(s.self), Closed: wire.EncodeReason(st.Closed),
 		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),
 		Handoffs: uint32(st.Handoffs), Listeners: uint32(st.Listeners), Counters: counters, ClockNs: time.Now().UnixNano(),
-		UnreachableNeighbour: s.neighbour.Unreachable(), Build: wire.ThisBuild(s.memory.Read().Members.Versions),
+		UnreachableNeighbour: s.neighbour.Unreachable(), Build: wire.ThisBuild(s.memory.Read().Members),
 		Unattended: uint32(s.unattended()), DrainTrouble: s.drainer.Trouble(),
 		Boot: s.boot, Leased: s.gate.Leased(), Room: convertRoom[uint32, uint32](ask(s.mail, (*handoff.Node).Room)),
 		KeptOut: call(s.mail, (*loop).keptOut), FormerPorts: ask(s.mail, (*handoff.Node).FormerPorts),

@@ -145,11 +145,13 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	}
 	defer pinger.Close()
 	pinger.UseClockOf(f.path)
+	pinger.UseKeys(f.path.Keys)
 	peerPinger, err := datapath.OpenPinger(f.Addr, layout)
 	if err != nil {
 		return err
 	}
 	defer peerPinger.Close()
+	peerPinger.UseKeys(f.path.Keys)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -229,7 +231,7 @@ func (f *front) receive(u store.Update) {
 // takeMembers deals with leases first: the detector counts from when the memo says that a gateway is dying.
 func (f *front) takeMembers() {
 	for u := f.unremembered.Load(); ; u = f.unremembered.Load() {
-		err := f.reviewVouching(u.Members)
+		err := errors.Join(f.path.SetKeys(u.Members.Keys), f.reviewVouching(u.Members))
 		if err == nil {
 			err = f.rememberMembers(*u)
 		}

@@ -34,6 +34,7 @@ func (f *front) recall(ctx context.Context) (err error) {
 		m.Layout, err = f.Store.AwaitLayout(ctx, f.Log)
 	}
 	f.memo.Store(&m)
+	f.Store.Heed(m.Members)
 	return cmp.Or(err, m.Members.Versions.Check())
 }
 

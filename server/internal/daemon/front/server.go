@@ -27,7 +27,7 @@ func (s server) Status(context.Context, *wire.Empty) (*wire.FrontStatus, error) 
 		Announcement: uint32(a.Announced), Trouble: s.announcer.trouble(), IdleNs: int64(a.Idle), Loaded: a.Loaded, Boot: s.announcer.boot,
 		HasStore: view.HasStore, Generation: view.Generation, Changed: view.Changed,
 		Gates: uint32(view.Gates), UnheardGates: uint32(view.Unheard), UnheardNames: view.Names, ClockNs: time.Now().UnixNano(),
-		Build: wire.ThisBuild(s.members().Versions), Master: s.announcer.master.Load() && !s.announcer.yielding.Load(),
+		Build: wire.ThisBuild(s.members()), Master: s.announcer.master.Load() && !s.announcer.yielding.Load(),
 		Unconfirmed: s.hearing().Unconfirmed, Holds: s.holds(), Needed: s.announcer.whyNeeded(),
 	}, nil
 }

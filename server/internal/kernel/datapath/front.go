@@ -38,6 +38,9 @@ func (f *Front) open(c Config) (err error) {
 		return err
 	}
 	f.counters = f.objects.Counters
+	if err := f.keys.open(f.objects.Signing); err != nil {
+		return err
+	}
 	shared, err := share[standing](&f.node, f.objects.Standing)
 	if err != nil {
 		return err

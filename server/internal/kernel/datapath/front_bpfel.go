@@ -84,6 +84,7 @@ const (
 	frontMapNotingOrphans   = "noting_orphans"
 	frontMapOrphans         = "orphans"
 	frontMapRefused         = "refused"
+	frontMapSigning         = "signing"
 	frontMapStanding        = "standing"
 	frontMapYielding        = "yielding"
 	frontProgFrontBackstop  = "front_backstop"
@@ -165,6 +166,7 @@ type frontMapSpecs struct {
 	NotingOrphans *ebpf.MapSpec `ebpf:"noting_orphans"`
 	Orphans       *ebpf.MapSpec `ebpf:"orphans"`
 	Refused       *ebpf.MapSpec `ebpf:"refused"`
+	Signing       *ebpf.MapSpec `ebpf:"signing"`
 	Standing      *ebpf.MapSpec `ebpf:"standing"`
 	Yielding      *ebpf.MapSpec `ebpf:"yielding"`
 }
@@ -212,6 +214,7 @@ type frontMaps struct {
 	NotingOrphans *ebpf.Map `ebpf:"noting_orphans"`
 	Orphans       *ebpf.Map `ebpf:"orphans"`
 	Refused       *ebpf.Map `ebpf:"refused"`
+	Signing       *ebpf.Map `ebpf:"signing"`
 	Standing      *ebpf.Map `ebpf:"standing"`
 	Yielding      *ebpf.Map `ebpf:"yielding"`
 }
@@ -233,6 +236,7 @@ func (m *frontMaps) Close() error {
 		m.NotingOrphans,
 		m.Orphans,
 		m.Refused,
+		m.Signing,
 		m.Standing,
 		m.Yielding,
 	)

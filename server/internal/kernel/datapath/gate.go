@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -74,7 +75,7 @@ func (g *Gate) open(c Config) error {
 	if err := g.load(loadGate, &g.objects); err != nil {
 		return err
 	}
-	if err := g.openMaps(); err != nil {
+	if err := errors.Join(g.keys.open(g.objects.Signing), g.openMaps()); err != nil {
 		return err
 	}
 	if err := g.ListPorts(c.OpenPorts); err != nil {

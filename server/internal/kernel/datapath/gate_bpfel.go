@@ -69,6 +69,7 @@ const (
 	gateMapSackless       = "sackless"
 	gateMapScores         = "scores"
 	gateMapShutWindows    = "shut_windows"
+	gateMapSigning        = "signing"
 	gateMapSigns          = "signs"
 	gateMapSpentCookies   = "spent_cookies"
 	gateMapStages         = "stages"
@@ -199,6 +200,7 @@ type gateMapSpecs struct {
 	Sackless      *ebpf.MapSpec `ebpf:"sackless"`
 	Scores        *ebpf.MapSpec `ebpf:"scores"`
 	ShutWindows   *ebpf.MapSpec `ebpf:"shut_windows"`
+	Signing       *ebpf.MapSpec `ebpf:"signing"`
 	Signs         *ebpf.MapSpec `ebpf:"signs"`
 	SpentCookies  *ebpf.MapSpec `ebpf:"spent_cookies"`
 	Stages        *ebpf.MapSpec `ebpf:"stages"`
@@ -297,6 +299,7 @@ type gateMaps struct {
 	Sackless      *ebpf.Map `ebpf:"sackless"`
 	Scores        *ebpf.Map `ebpf:"scores"`
 	ShutWindows   *ebpf.Map `ebpf:"shut_windows"`
+	Signing       *ebpf.Map `ebpf:"signing"`
 	Signs         *ebpf.Map `ebpf:"signs"`
 	SpentCookies  *ebpf.Map `ebpf:"spent_cookies"`
 	Stages        *ebpf.Map `ebpf:"stages"`
@@ -369,6 +372,7 @@ func (m *gateMaps) Close() error {
 		m.Sackless,
 		m.Scores,
 		m.ShutWindows,
+		m.Signing,
 		m.Signs,
 		m.SpentCookies,
 		m.Stages,

@@ -56,7 +56,8 @@ func (p *Pinger) Send(e failover.Errand) {
 
 // Ask puts a question to a gate.
 func (p *Pinger) Ask(q failover.Question) {
-	swapped := [16]byte(slices.Concat(p.key[8:], p.key[:8])) // see asks_for_signs
+	key := p.key()
+	swapped := [16]byte(slices.Concat(key[8:], key[:8])) // see asks_for_signs
 	sendSignal(p.fd, signal{Kind: kindWhenSeen, Time: addrWord(q.About)}.signed(swapped, p.addr), q.Gate)
 }
 

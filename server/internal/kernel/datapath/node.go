@@ -25,6 +25,7 @@ type node struct {
 	buckets      []atomic.Uint64
 	counters     *ebpf.Map
 	counterNames []btf.EnumValue
+	keys         keyring
 
 	closing  sync.RWMutex
 	releases []func() error // nil once it is closed

@@ -48,6 +48,6 @@ func (f *Front) Reset(o Orphan, p *Pinger) error {
 	if err := f.objects.DueResets.Update(nil, &o, ebpf.UpdateExist); err != nil {
 		return fmt.Errorf("reset %v: %w", o.Flow.Flow(), err)
 	}
-	sendSignal(p.fd, signal{Kind: kindResetOrphan}.signed(p.key, p.addr), p.addr)
+	sendSignal(p.fd, signal{Kind: kindResetOrphan}.signed(p.key(), p.addr), p.addr)
 	return nil
 }

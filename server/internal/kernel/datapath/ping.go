@@ -66,12 +66,12 @@ func sendSignal(fd int, s signal, to netip.Addr, behind ...byte) {
 // A Pinger asks fronts and gates whether they are there. Their kernels answer,
 // so neither a stopped daemon nor a busy one looks dead. It never blocks.
 type Pinger struct {
-	fd     int
-	addr   netip.Addr
-	key    [16]byte
-	ping   signal
-	booted int64
-	front  *Front // whose heartbeats it sends
+	fd      int
+	addr    netip.Addr
+	hashKey [16]byte
+	keys    func() steering.Keys
+	booted  int64
+	front   *Front // whose heartbeats it sends
 }
 
 // An Answer is a datapath's reply to a ping.
@@ -96,14 +96,16 @@ func OpenPinger(addr netip.Addr, layout steering.Layout) (*Pinger, error) {
 	); err != nil {
 		return nil, errors.Join(fmt.Errorf("ping from %v: %w", addr, err), unix.Close(fd))
 	}
-	return &Pinger{fd: fd, addr: addr, key: layout.HashKey, ping: signal{Kind: kindPing}.signed(layout.HashKey, addr), booted: readBooted()}, nil
+	return &Pinger{fd: fd, addr: addr, hashKey: layout.HashKey, keys: func() (none steering.Keys) { return none }, booted: readBooted()}, nil
 }
 
 // UseClockOf has heartbeats carry the same clock as f's packets, and say whether f is [Front.Sure].
 func (p *Pinger) UseClockOf(f *Front) { p.booted, p.front = int64(f.settings.Booted), f }
 
 // Ping asks the datapath at addr.
-func (p *Pinger) Ping(addr netip.Addr) { sendSignal(p.fd, p.ping, addr) }
+func (p *Pinger) Ping(addr netip.Addr) { sendSignal(p.fd, p.ping(), addr) }
+
+func (p *Pinger) ping() signal { return signal{Kind: kindPing}.signed(p.key(), p.addr) }
 
 // Heartbeat asks the gate at addr to answer this host's front: see [Front.Answers].
 // If the front vouches for it, that also keeps its lease alive.
@@ -126,12 +128,12 @@ func (p *Pinger) heartbeat(addr netip.Addr, vouches bool, word, digest uint64) {
 	if p.front != nil && !p.front.Sure() {
 		trailer |= unsure
 	}
-	sendSignal(p.fd, s.signed(p.key, p.addr), addr, binary.LittleEndian.AppendUint16(nil, trailer)...)
+	sendSignal(p.fd, s.signed(p.key(), p.addr), addr, binary.LittleEndian.AppendUint16(nil, trailer)...)
 }
 
 // TellDead has a gate give up its lease for good, if it is that incarnation.
 func (p *Pinger) TellDead(dead steering.Peer) {
-	sendSignal(p.fd, signal{Kind: kindEcho, Incarnation: dead.Incarnation}.signed(p.key, p.addr), dead.Addr)
+	sendSignal(p.fd, signal{Kind: kindEcho, Incarnation: dead.Incarnation}.signed(p.key(), p.addr), dead.Addr)
 }
 
 // Claim has the front at addr, whose key it takes, send b's packets to owner, unless it knows of a higher epoch. It needs no daemon there.
@@ -141,7 +143,7 @@ func (p *Pinger) Claim(addr netip.Addr, key [16]byte, b steering.Bucket, owner n
 
 // AskWhoServes has this host's front send a signal to vip by way of router. If that comes back, it counts it as questions_returned.
 func (p *Pinger) AskWhoServes(vip, router netip.Addr) {
-	sendSignal(p.fd, signal{Kind: kindWhoServes, Time: routerAndVIP(router, vip)}.signed(p.key, p.addr), p.addr)
+	sendSignal(p.fd, signal{Kind: kindWhoServes, Time: routerAndVIP(router, vip)}.signed(p.key(), p.addr), p.addr)
 }
 
 func claimSignal(b steering.Bucket, owner netip.Addr, e steering.Epoch) signal {
@@ -152,7 +154,7 @@ func claimSignal(b steering.Bucket, owner netip.Addr, e steering.Epoch) signal {
 // no datapath answers a fragment, so it comes only if the path carries that size.
 func (p *Pinger) PingPadded(addr netip.Addr, size int) {
 	const headers = 20 + 8
-	payload := p.ping.encode()
+	payload := p.ping().encode()
 	payload = append(payload, make([]byte, max(size-headers-len(payload), 0))...)
 	_ = unix.Sendto(p.fd, payload, 0, &unix.SockaddrInet4{Addr: addr.As4(), Port: TunnelPort})
 }
@@ -185,7 +187,7 @@ func (p *Pinger) receive(take func(from netip.Addr, s signal)) {
 		var s signal
 		addr := netip.AddrFrom4(from.(*unix.SockaddrInet4).Addr)
 		_, err = binary.Decode(buf[:n], binary.LittleEndian, &s)
-		if err == nil && s == s.signed(p.key, addr) {
+		if err == nil && p.isAuthentic(s, addr) {
 			take(addr, s)
 		}
 	}

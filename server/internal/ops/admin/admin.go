@@ -15,6 +15,8 @@ const reachTimeout = 10 * time.Second
 
 // A Client operates one fleet.
 type Client struct {
+	id     *pki.Identity
+	dial   wire.Dialer
 	store  *store.Store
 	agents *wire.Pool
 	fronts *wire.Pool
@@ -27,7 +29,7 @@ func Connect(endpoints []string, id *pki.Identity, dial wire.Dialer) (*Client, e
 		return nil, err
 	}
 	s.RefuseHalf(true)
-	return &Client{store: s, agents: wire.NewPool(id, dial), fronts: wire.NewFrontPool(id, dial)}, nil
+	return &Client{id: id, dial: dial, store: s, agents: wire.NewPool(id, dial), fronts: wire.NewFrontPool(id, dial)}, nil
 }
 
 // Close ends the client's connections.

@@ -35,7 +35,7 @@ func (c *Client) AddEgress(ctx context.Context, egress []netip.Prefix) (layout s
 		return layout, errors.New("an older build could still join, and would not steer them: run 'relay raise-version' first")
 	} else if m.Patching() {
 		return layout, errors.New("every daemon starts afresh for this, so wait for the drain or roll to end")
-	} else if behind := c.daemonsBehind(ctx, m, m.Versions, (*wire.Build).GetNewest); len(behind) > 0 {
+	} else if behind := c.daemonsBehind(ctx, m, lacking(m.Versions, (*wire.Build).GetNewest)); len(behind) > 0 {
 		return layout, fmt.Errorf("every daemon must hear of them, but %s: start it, or 'relay remove' one that is gone for good", Abridge(behind))
 	}
 	if err := c.store.AddEgress(ctx, added); err != nil {

@@ -23,12 +23,13 @@ type refusal struct{ error }
 func (r refusal) Unwrap() error { return r.error }
 
 // RemoveGateway takes a gateway out of the fleet for good, if no client can depend on it.
-func (c *Client) RemoveGateway(ctx context.Context, name string) error {
+// It returns the roles that its host's certificates keep, since the host still plays others.
+func (c *Client) RemoveGateway(ctx context.Context, name string) (kept fleet.Roles, err error) {
 	g, err := c.find(ctx, name)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return c.remove(ctx, name, g.Addr, func(ctx context.Context) error {
+	return c.remove(ctx, name, g.Addr, fleet.GatewayRole, func(ctx context.Context) error {
 		m, err := c.Members(ctx)
 		if now, known := m.Named(name); err != nil || !known && m.IsDead(g.Peer) {
 			return err // or nil, for an earlier try did land
@@ -62,9 +63,9 @@ func (c *Client) stepToRemoval(ctx context.Context, g fleet.Gateway) error {
 	return errLeaseMayLast
 }
 
-// RemoveFront takes a front out of the fleet for good, if it carries no packets.
-func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) error {
-	return c.remove(ctx, f.Name, f.Addr, func(ctx context.Context) error {
+// RemoveFront is RemoveGateway for a front, which must carry no packets.
+func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) (kept fleet.Roles, err error) {
+	return c.remove(ctx, f.Name, f.Addr, fleet.FrontRole, func(ctx context.Context) error {
 		if _, err := c.AskFront(ctx, f); err == nil {
 			return refusal{fmt.Errorf("its daemon is running, and would join again; run 'relay drain %s', and then stop that", f.Name)}
 		}
@@ -85,12 +86,26 @@ func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) error {
 }
 
 // remove tries until it succeeds or is refused, since what has just been turned off takes a while to be missed.
-func (c *Client) remove(ctx context.Context, name string, host netip.Addr, try func(context.Context) error) error {
+func (c *Client) remove(ctx context.Context, name string, host netip.Addr, role fleet.Roles, try func(context.Context) error) (kept fleet.Roles, _ error) {
 	if err := insist(ctx, removalPatience, try); err != nil {
-		return fmt.Errorf("%s cannot be removed: %w", name, err)
+		return 0, fmt.Errorf("%s cannot be removed: %w", name, err)
 	}
-	if m, err := c.store.Members(ctx); err == nil && !m.HasNodeAt(host) {
-		c.dropOrder(ctx, host)
+	m, err := c.Members(ctx)
+	if err == nil {
+		if !m.HasNodeAt(host) {
+			c.dropOrder(ctx, host)
+		}
+		kept = c.rolesLeft(ctx, m, host, role)
+		err = c.revoke(ctx, host.String(), fleet.AllRoles&^kept)
 	}
-	return nil
+	if err != nil {
+		return 0, fmt.Errorf("%s is removed, but its certificate still works: %w; run 'relay certs revoke %v'", name, err, host)
+	}
+	if kept.HasAny(fleet.GatewayRole | fleet.FrontRole) {
+		return kept, nil // it would only read the new key
+	}
+	if err := c.Rekey(ctx); err != nil && !errors.Is(err, ErrTooOldToRekey) {
+		return kept, fmt.Errorf("%s is removed and its certificate is revoked, but %w", name, err)
+	}
+	return kept, nil
 }

@@ -32,16 +32,23 @@ func (c *Client) PlanRaise(ctx context.Context) (Raise, error) {
 	if r.From == r.To {
 		return r, nil
 	}
-	if behind := c.daemonsBehind(ctx, m, r.To, (*wire.Build).GetNewest); len(behind) > 0 {
+	if behind := c.daemonsBehind(ctx, m, lacking(r.To, (*wire.Build).GetNewest)); len(behind) > 0 {
 		return r, fmt.Errorf("the fleet stays at %v, since not every daemon is known to speak %v: %s; "+
 			"upgrade and start each, or 'relay remove' one that is gone for good", r.From, r.To, Abridge(behind))
 	}
-	return r, nil
+	return r, c.checkRoles(ctx, m)
 }
 
 // Raise returns once every daemon has pinned the new versions. From then on no
 // older build can start, even without the store, and a store that is lost gets them back.
 func (c *Client) Raise(ctx context.Context, r Raise) error {
+	if err := c.raise(ctx, r); err != nil {
+		return err
+	}
+	return c.retireHashKey(ctx, r)
+}
+
+func (c *Client) raise(ctx context.Context, r Raise) error {
 	return insist(ctx, reachTimeout, func(ctx context.Context) error {
 		m, err := c.Members(ctx)
 		if err == nil && !m.Versions.Reaches(r.To) {
@@ -50,16 +57,26 @@ func (c *Client) Raise(ctx context.Context, r Raise) error {
 		if err != nil {
 			return err
 		}
-		if behind := c.daemonsBehind(ctx, m, r.To, (*wire.Build).GetPinned); len(behind) > 0 {
+		if behind := c.daemonsBehind(ctx, m, lacking(r.To, (*wire.Build).GetPinned)); len(behind) > 0 {
 			return fmt.Errorf("the fleet is at %v, but these have not confirmed it: %s; see their logs, then run this again", r.To, Abridge(behind))
 		}
 		return nil
 	})
 }
 
-// daemonsBehind describes those whose versions do not reach goal. A dead gateway is
+// lacking finds fault with a build whose versions do not reach goal.
+func lacking(goal version.Fleet, versions func(*wire.Build) *wire.Versions) func(*wire.Build) string {
+	return func(b *wire.Build) string {
+		if !wire.DecodeVersions(versions(b)).Reaches(goal) {
+			return "runs relay " + b.GetName()
+		}
+		return ""
+	}
+}
+
+// daemonsBehind describes those that do not answer, or whose answer has a fault. A dead gateway is
 // left out: it has no connections, and a build that is too old cannot join again.
-func (c *Client) daemonsBehind(ctx context.Context, m fleet.Members, goal version.Fleet, versions func(*wire.Build) *wire.Versions) (behind []string) {
+func (c *Client) daemonsBehind(ctx context.Context, m fleet.Members, fault func(*wire.Build) string) (behind []string) {
 	ctx, cancel := context.WithTimeout(ctx, askBuildTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -68,8 +85,8 @@ func (c *Client) daemonsBehind(ctx context.Context, m fleet.Members, goal versio
 		defer mu.Unlock()
 		if err != nil {
 			behind = append(behind, daemon+" does not answer")
-		} else if !wire.DecodeVersions(versions(b)).Reaches(goal) {
-			behind = append(behind, fmt.Sprintf("%s runs relay %s", daemon, b.GetName()))
+		} else if why := fault(b); why != "" {
+			behind = append(behind, daemon+" "+why)
 		}
 	}
 	var asking sync.WaitGroup

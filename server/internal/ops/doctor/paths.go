@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
 
@@ -50,6 +51,7 @@ func (e *exam) ping(peers []peer, size int) (silent []peer, err error) {
 		return nil, err
 	}
 	defer pinger.Close()
+	pinger.UseKeys(func() steering.Keys { return e.members.Keys })
 	if err := pinger.IgnorePathMTU(); err != nil {
 		return nil, err
 	}

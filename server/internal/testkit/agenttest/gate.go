@@ -163,6 +163,8 @@ func (g *gate) Resume(incarnation uint64) error {
 	return nil
 }
 
+func (*gate) SetKeys(steering.Keys) error { return nil }
+
 func (g *gate) WriteMemo(v any) (err error) {
 	defer g.lock()()
 	g.memo, err = json.Marshal(v)

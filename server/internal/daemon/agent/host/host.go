@@ -154,7 +154,10 @@ type Windows interface {
 }
 
 // Pins keeps a note for the next agent, until the machine boots.
-type Pins interface{ WriteMemo(v any) error }
+type Pins interface {
+	WriteMemo(v any) error
+	SetKeys(steering.Keys) error
+}
 
 // A SocketTable is the kernel's list of sockets, as package sockdiag reads it. Only the loop uses it.
 type SocketTable interface {

@@ -149,7 +149,7 @@ func (m machine) Open(layout steering.Layout) (_ *host.Host, err error) {
 		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer, legs}, Fleet: fleet, Unprivileged: firstUnprivilegedPort(), Addrs: nic.Addrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, layout.Egress, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {
-			return pingFronts(ctx, m.Addr, layout, fronts)
+			return pingFronts(ctx, m.Addr, layout, gate.Keys, fronts)
 		},
 	}, nil
 }
@@ -170,12 +170,13 @@ func openGate(c datapath.Config) (*datapath.Gate, error) {
 	}
 }
 
-func pingFronts(ctx context.Context, from netip.Addr, layout steering.Layout, fronts []netip.Addr) (heard []netip.Addr, _ error) {
+func pingFronts(ctx context.Context, from netip.Addr, layout steering.Layout, keys func() steering.Keys, fronts []netip.Addr) (heard []netip.Addr, _ error) {
 	pinger, err := datapath.OpenPinger(from, layout)
 	if err != nil {
 		return nil, err
 	}
 	defer pinger.Close()
+	pinger.UseKeys(keys)
 	for range 10 {
 		for _, addr := range fronts {
 			pinger.Ping(addr)

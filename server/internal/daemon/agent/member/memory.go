@@ -82,6 +82,7 @@ func Recall(ctx context.Context, c Config, machine host.Machine) (m Memo, err er
 	if was := m.Joined.Addr; err == nil && was.IsValid() && was != c.Addr {
 		err = fmt.Errorf("%w: the gate here is that of %v, not %v: set addr back, or drain this gateway with that setting and reboot it, and then 'relay remove' it", datapath.ErrWrongSetting, was, c.Addr)
 	}
+	c.Store.Heed(m.Members)
 	return m, cmp.Or(err, m.Members.Versions.Check())
 }
 
@@ -123,6 +124,9 @@ func (m *Memory) pin() error {
 func (m *Memory) setMembers(u store.Update, self string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if err := m.pins.SetKeys(u.Members.Keys); err != nil { // first, since the memo says that the kernel has them
+		return err
+	}
 	routine := m.memo.Generation == u.Generation && u.Members.RoutineSince(m.memo.Members, self)
 	if m.memo.Generation != u.Generation || !slices.Equal(m.memo.Members.Gateways, u.Members.Gateways) {
 		m.memo.SeenAt = host.SinceBoot()

@@ -5,10 +5,13 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A lastMemo is what the next agent would find if this one were killed.
 type lastMemo struct{ Memo }
+
+func (*lastMemo) SetKeys(steering.Keys) error { return nil }
 
 func (l *lastMemo) WriteMemo(v any) error {
 	l.Memo, _ = v.(Memo)

@@ -1,5 +1,5 @@
-// A front with no daemon takes claims from another front. They steer, so the hash key must not sign them:
-// that never changes, and outlives a certificate. Each front has a key of its own, which its daemon replaces.
+// A front with no daemon takes claims from another front. They steer, so the fleet's key must not sign them:
+// that lasts until an operator changes it. Each front has a key of its own, which its daemon replaces.
 #pragma once
 
 #include "../liveness/signal.h"

@@ -16,6 +16,7 @@
 #pragma once
 
 #include "../packet/tunnel.h"
+#include "keys.h"
 
 // The first byte is where a tunnelled packet has its version.
 enum signal_kind { PING = 0x81, PONG, WHO, HEARTBEAT, ALIVE, STRANGER, STAMP, ECHO, CLAIM, ASK, REPEAT, WHO_SERVES, OWNER,
@@ -95,10 +96,21 @@ INLINE __u64 keyed_tag(const struct signal *s, __u64 k0, __u64 k1)
 	return sip_finish(v, 3 * sizeof(__u64));
 }
 
-// signal_tag proves that a signal's maker knows the fleet's key.
-INLINE __u64 signal_tag(const struct signal *s) { return keyed_tag(s, settings.hash_key[0], settings.hash_key[1]); }
+// A tag proves that a signal's maker knows the fleet's key.
+INLINE __u64 tag_by(const struct signal *s, __u32 which) { return keyed_tag(s, key_half(which, 0), key_half(which, 1)); }
+INLINE __u64 signal_tag(const struct signal *s) { return tag_by(s, SEND_KEY); }
 
-INLINE bool is_authentic(const struct signal *s) { return s->tag == signal_tag(s); }
+// has_tag takes either key. how is zero or SWAP_HALVES.
+INLINE bool has_tag(const struct signal *s, __u32 how)
+{
+#pragma nounroll
+	for (__u32 which = SEND_KEY; which <= OTHER_KEY; which++)
+		if (s->tag == tag_by(s, which + how))
+			return true;
+	return false;
+}
+
+INLINE bool is_authentic(const struct signal *s) { return has_tag(s, 0); }
 
 // write_signal makes the frame a signal from this node.
 INLINE bool write_signal(struct __sk_buff *skb, struct signal *s, enum signal_kind kind, __be32 to)

@@ -47,7 +47,7 @@ INLINE __u16 age_of_sign(__be32 holder, enum sign sign)
 }
 
 // The key's halves are swapped, or a front of the last release on this host would take it for a gate's answer.
-INLINE bool asks_for_signs(const struct signal *s) { return s->kind == WHEN_SEEN && s->tag == keyed_tag(s, settings.hash_key[1], settings.hash_key[0]); }
+INLINE bool asks_for_signs(const struct signal *s) { return s->kind == WHEN_SEEN && has_tag(s, SWAP_HALVES); }
 
 INLINE int tell_signs(struct __sk_buff *skb, struct signal *s)
 {

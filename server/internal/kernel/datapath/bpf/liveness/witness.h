@@ -54,10 +54,10 @@ struct {
 // nonce_of changes every 4.3 s.
 INLINE __u16 nonce_of(__u64 time) { return time >> 32 | ASKS; }
 
-INLINE __u64 challenges_of(__u64 hash, __u32 epoch, __u16 nonce)
+INLINE __u64 challenges_of(__u64 hash, __u32 epoch, __u16 nonce, __u32 which)
 {
 	__u64 v[4];
-	sip_start(v);
+	sip_start_signing(v, which);
 	sip_absorb(v, hash);
 	sip_absorb(v, epoch | (__u64)nonce << 32);
 	return sip_finish(v, 2 * sizeof(__u64));
@@ -108,7 +108,7 @@ INLINE void plan_challenge(struct __sk_buff *skb, const struct tunnel *t, const 
 	if (!c || READ_ONCE(c->turn) == turn || !needs_witness() || !read_unacknowledged(skb, flow, type, &first, &next) ||
 	    bpf_ntohl(ack) - first > next - first)
 		return;
-	*c = (struct challenge){hash, turn, challenges_of(hash, bpf_ntohl(t->epoch), bpf_ntohs(t->question))};
+	*c = (struct challenge){hash, turn, challenges_of(hash, bpf_ntohl(t->epoch), bpf_ntohs(t->question), SEND_KEY)};
 	spin_off(skb, MARK_PROMPT);
 }
 
@@ -229,8 +229,8 @@ INLINE void note_duplicate(const struct flow *flow, __u64 hash, route_t route, _
 
 	note_sign(route, ANSWERED);
 #pragma nounroll
-	for (__u64 age = 0; age < 2; age++)
-		p.bits |= answered_by(seq, challenges_of(hash, p.epoch, nonce_of(now - (age << 32))));
+	for (__u64 i = 0; i < 4; i++) // this nonce and the last, each with either key
+		p.bits |= answered_by(seq, challenges_of(hash, p.epoch, nonce_of(now - (i >> 1 << 32)), i & 1));
 	struct answers *earlier = bpf_map_lookup_elem(&witnesses, flow);
 	if (p.bits && earlier && earlier->epoch == p.epoch)
 		p.bits |= earlier->bits;

@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+)
+
+// Revoke voids the certificates that have been issued so far for a name or an address, unless the fleet still depends on them.
+func (c *Client) Revoke(ctx context.Context, holder string) error {
+	m, err := c.Members(ctx)
+	if err != nil {
+		return err
+	}
+	addr, err := netip.ParseAddr(holder)
+	if err == nil {
+		holder = addr.Unmap().String()
+	}
+	_, isGateway := m.Named(holder)
+	_, isFront := m.FrontNamed(holder)
+	switch {
+	case holder == "":
+		return errors.New("no certificate has an empty name")
+	case isGateway || isFront || m.HasNodeAt(addr):
+		return fmt.Errorf("%s is a node of the fleet: drain it, and 'relay remove' will revoke its certificate", holder)
+	case slices.Contains(pki.Holders(c.id.Certificate()), holder):
+		return fmt.Errorf("this command runs with the certificate of %s, and could not finish: use one with another name", holder)
+	case addr.IsValid() && c.storeRunsAt(ctx, addr):
+		return fmt.Errorf("a member of the store is running at %s: stop it first", holder)
+	case addr.IsValid():
+		return c.revoke(ctx, holder, fleet.AllRoles)
+	}
+	return c.revoke(ctx, holder, fleet.OperatorRole) // so no name can stop a node, whose certificate may have any
+}
+
+// rolesLeft returns those that a host still plays, once its gateway or its front has been removed.
+func (c *Client) rolesLeft(ctx context.Context, m fleet.Members, host netip.Addr, removed fleet.Roles) (left fleet.Roles) {
+	if _, found := m.At(host); found {
+		left |= fleet.GatewayRole
+	}
+	if slices.ContainsFunc(m.Fronts, func(f fleet.Front) bool { return f.Addr == host }) {
+		left |= fleet.FrontRole
+	}
+	if left &^= removed; left != 0 {
+		return fleet.AllRoles &^ removed
+	} else if c.storeRunsAt(ctx, host) {
+		left = fleet.StoreRole
+	}
+	if slices.Contains(pki.Holders(c.id.Certificate()), host.String()) {
+		left |= fleet.OperatorRole // the command has yet to finish
+	}
+	return left
+}
+
+func (c *Client) storeRunsAt(ctx context.Context, host netip.Addr) bool {
+	listed, err := c.store.ListVoters(ctx)
+	if _, found := listed.At(host); err == nil && !found {
+		return false
+	}
+	voters, err := c.store.Voters(ctx)
+	member, found := voters.At(host)
+	return err != nil || found && (member.Healthy || member.Joining)
+}
+
+// revoke returns once a new certificate would be newer than the revocation, for both are dated in seconds.
+func (c *Client) revoke(ctx context.Context, holder string, roles fleet.Roles) error {
+	r := fleet.Revocation{Holder: holder, Roles: roles, At: time.Now().Unix()}
+	if err := insist(ctx, reachTimeout, func(ctx context.Context) error { return c.store.Revoke(ctx, r) }); err != nil {
+		return err
+	}
+	time.Sleep(time.Until(time.Unix(r.At+1, 0)))
+	return nil
+}
