@@ -22,10 +22,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -100,7 +102,8 @@ func Run(ctx context.Context, c Config) error {
 	c.Ready = sync.OnceFunc(c.Ready)
 	m := &member{Config: c, identity: id, disk: disk(c.DataDir), asker: newAsker(id), sealFailures: rate.Sometimes{Interval: time.Minute}}
 	m.bookmark = &bookmark{path: c.socketDir() + ".bookmark", disk: m.disk}
-	m.guard, m.ruleFailures.Interval = &guard{id: id, log: c.Log, refusals: rate.Sometimes{First: 10, Interval: 10 * time.Second}}, time.Minute
+	m.guard = &guard{id: id, log: c.Log, members: slices.Collect(maps.Values(c.Members)), refusals: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	m.ruleFailures.Interval = time.Minute
 	if err := m.recallRules(); err != nil {
 		m.Log.Warn("cannot read which certificates are revoked, so the store must say", "error", err)
 	}

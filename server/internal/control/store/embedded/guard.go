@@ -31,13 +31,18 @@ import (
 type guard struct {
 	id       *pki.Identity
 	log      *slog.Logger
+	members  []netip.Addr
 	callers  sync.Map // a socket's name to its *x509.Certificate
 	server   atomic.Pointer[etcdserver.EtcdServer]
 	refusals rate.Sometimes
 }
 
-// trusted may do anything. A member has the disk in any case.
-const trusted = fleet.OperatorRole | fleet.StoreRole
+// isTrusted reports whether a caller may do anything. A member has the disk in any case.
+func (g *guard) isTrusted(cert *x509.Certificate) bool {
+	roles := g.id.Roles(cert)
+	isMember := func(addr netip.Addr) bool { return slices.Contains(g.members, addr) }
+	return roles.HasAny(fleet.OperatorRole) || roles.HasAny(fleet.StoreRole) && slices.ContainsFunc(addrsIn(cert), isMember)
+}
 
 // forNodes are the calls that the others may make. Their writes are checked too.
 var forNodes = []string{
@@ -71,8 +76,8 @@ func (g *guard) admit(ctx context.Context, method string) (*x509.Certificate, er
 	if !known {
 		return nil, status.Error(codes.Unavailable, "the connection has not come through a door, or has been closed")
 	}
-	cert, allowed := found.(*x509.Certificate), trusted
-	if g.id.Roles(cert).HasAny(trusted) {
+	cert, allowed := found.(*x509.Certificate), fleet.OperatorRole
+	if g.isTrusted(cert) {
 		return nil, nil
 	} else if slices.Contains(forNodes, method) {
 		allowed = fleet.AllRoles
