@@ -234,6 +234,18 @@ func TestARevokedCertificateIsShutOutForGood(t *testing.T) {
 	r.MustRelay("drain", "gw1", "--to", "gw3")
 	r.ExpectEchoes(conns)
 	expectShutOut("once gw3 has a new certificate")
+
+	// A key is stolen from a gateway that has clients.
+	former["gw2"] = hold(t, r, certsOf(r, "gw2"))
+	if got := r.Relay("certs", "revoke", "gw2"); got.Code != 1 || !strings.Contains(got.Stderr, "the revocation is stored") {
+		t.Fatalf("the new key should wait for gw2: %+v", got)
+	}
+	r.ExpectEchoes(conns)
+	r.Do("renew-cert", "gw2")
+	r.MustRelay("rekey")
+	r.MustRelay("drain", "gw2")
+	r.ExpectEchoes(conns)
+	expectShutOut("once gw2 has a new certificate")
 }
 
 func TestAKeyIsDroppedOnlyOnceEveryNodeHasTheNext(t *testing.T) {

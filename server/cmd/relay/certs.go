@@ -89,9 +89,12 @@ func newRevokeCommand() *cobra.Command {
 	var flags operatorFlags
 	cmd := &cobra.Command{
 		Use:   "revoke NAME|ADDRESS",
-		Short: "Revoke an operator's certificates, or those of a host that has left",
-		Long: `Revoke the certificates that have been issued so far to the operator with that name, or for an address
-at which the fleet has no node, and run 'relay rekey'. One that is issued later works.`,
+		Short: "Revoke an operator's certificates, or a host's",
+		Long: `Revoke the certificates that have been issued so far to the operator with that name, or for a node
+or an address, and run 'relay rekey'. One that is issued later works.
+
+A node that is running keeps its clients, but can reach neither the store nor its peers, and so holds the new key up.
+Give it a new certificate and run 'relay rekey', or else power it off and run 'relay remove'.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.withFleet(func(c *admin.Client) error {

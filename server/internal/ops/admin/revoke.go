@@ -12,31 +12,31 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// Revoke voids the certificates that have been issued so far for a name or an address, unless the fleet still depends on them.
+// Revoke voids the certificates that have been issued so far for an operator, a node or an address.
+// A node that is running loses the store and its peers, and no client, until it has a new one.
 func (c *Client) Revoke(ctx context.Context, holder string) error {
 	m, err := c.Members(ctx)
 	if err != nil {
 		return err
 	}
-	addr, err := netip.ParseAddr(holder)
-	if err == nil {
+	addr, _ := netip.ParseAddr(holder) // or it is a name
+	if node, err := RolesOf(m, holder); err == nil {
+		addr = node.Addr
+	}
+	if addr.IsValid() {
 		holder = addr.Unmap().String()
 	}
-	_, isGateway := m.Named(holder)
-	_, isFront := m.FrontNamed(holder)
 	switch {
 	case holder == "":
 		return errors.New("no certificate has an empty name")
-	case isGateway || isFront || m.HasNodeAt(addr):
-		return fmt.Errorf("%s is a node of the fleet: drain it, and 'relay remove' will revoke its certificate", holder)
 	case slices.Contains(pki.Holders(c.id.Certificate()), holder):
 		return fmt.Errorf("this command runs with the certificate of %s, and could not finish: use one with another name", holder)
 	case addr.IsValid() && c.storeRunsAt(ctx, addr):
-		return fmt.Errorf("a member of the store is running at %s: stop it first", holder)
+		return fmt.Errorf("a member of the store is running at %s, and the store may need it: stop it first", holder)
 	case addr.IsValid():
 		return c.revoke(ctx, holder, fleet.AllRoles)
 	}
-	return c.revoke(ctx, holder, fleet.OperatorRole) // so no name can stop a node, whose certificate may have any
+	return c.revoke(ctx, holder, fleet.OperatorRole) // a node may have this name in its certificate, and another in the fleet
 }
 
 // rolesLeft returns those that a host still plays, once its gateway or its front has been removed.
