@@ -11,6 +11,8 @@ var ErrAllowance = errors.New("workerlink: this user's links hold all the descri
 // An Allowance bounds what several links can make a process hold between them. A nil one has no bounds.
 type Allowance struct {
 	MaxDescriptors, MaxBytes int
+	// Among, if set, has the descriptors of several allowances. Each may take four fifths of what the others have left, so some are always left.
+	Among *Allowance
 
 	descriptors, bytes atomic.Int64
 }
@@ -27,7 +29,12 @@ func (t *Tab) Set(descriptors, bytes int) error {
 	if t.Of == nil {
 		return nil
 	}
-	over := grows(&t.Of.descriptors, descriptors-t.descriptors) > t.Of.MaxDescriptors
+	own := grows(&t.Of.descriptors, descriptors-t.descriptors)
+	over := own > t.Of.MaxDescriptors
+	if all := t.Of.Among; all != nil {
+		left := all.MaxDescriptors - grows(&all.descriptors, descriptors-t.descriptors)
+		over = over || own > 4*left
+	}
 	over = grows(&t.Of.bytes, bytes-t.bytes) > t.Of.MaxBytes || over
 	if t.descriptors, t.bytes = descriptors, bytes; over {
 		return ErrAllowance

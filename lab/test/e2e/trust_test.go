@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -114,11 +115,11 @@ func suspendWithForgedTicket(f fleet) {
 
 func openManyLinks(f fleet) {
 	before := f.gateway("gw1")
-	for range 600 {
+	for range min(workerlink.DescriptorLimit()/8, 4096) + 88 {
 		f.intrude(mallory).hello(7106, nil)
 	}
-	eventually(f.t, "all but 512 links were refused", func() bool {
-		return f.gateway("gw1").Counters["refused_links"] >= before.Counters["refused_links"]+600-512
+	eventually(f.t, "the links past its share were refused", func() bool {
+		return f.gateway("gw1").Counters["refused_links"] >= before.Counters["refused_links"]+88
 	})
 	if !f.intrude(alice).hello(7107, nil).wasHeard() {
 		f.t.Fatal("another user could not get a link")

@@ -8,16 +8,16 @@ import (
 )
 
 const (
-	maxLinks        = 2048
-	maxLinksPerUser = 512
+	// maxDescriptorsPerUser is twice what it can be asked to lend.
+	maxDescriptorsPerUser = 1 << 14
 	// maxBytesPerUser is twice what a gateway's snapshots may take, coming and going.
 	maxBytesPerUser = 768 << 20
 )
 
-// A linkQuota keeps one user from taking every link, or all that links can make the agent hold.
+// A linkQuota keeps one user from taking all that links can make the agent hold, and all users together from taking its last descriptors.
 type linkQuota struct {
 	mu     sync.Mutex
-	total  int
+	all    workerlink.Allowance
 	byUser map[uint32]*share
 }
 
@@ -25,6 +25,7 @@ type linkQuota struct {
 type share struct {
 	workerlink.Allowance
 	links     int
+	linked    workerlink.Tab // a descriptor for each
 	unmovable atomic.Int64
 }
 
@@ -34,17 +35,19 @@ func (q *linkQuota) take(uid uint32) *share {
 	defer q.mu.Unlock()
 	if q.byUser == nil {
 		q.byUser = map[uint32]*share{}
+		limit := workerlink.DescriptorLimit()
+		q.all.MaxDescriptors = limit - loansWithin(limit) - limit/16 // which is for the agent itself
 	}
 	s := q.byUser[uid]
 	if s == nil {
-		// That is more than it can be asked to lend, so only a faulty worker meets it.
-		s = &share{Allowance: workerlink.Allowance{MaxDescriptors: workerlink.DescriptorLimit() / 2, MaxBytes: maxBytesPerUser}}
-		q.byUser[uid] = s
+		s = &share{Allowance: workerlink.Allowance{MaxDescriptors: min(workerlink.DescriptorLimit()/2, maxDescriptorsPerUser), MaxBytes: maxBytesPerUser, Among: &q.all}}
+		s.linked.Of, q.byUser[uid] = &s.Allowance, s
 	}
-	if q.total >= maxLinks || s.links >= maxLinksPerUser {
+	// The rest is kept for its handoffs.
+	if s.links >= s.MaxDescriptors/4 || s.linked.Set(s.links+1, 0) != nil {
+		_ = s.linked.Set(s.links, 0)
 		return nil
 	}
-	q.total++
 	s.links++
 	return s
 }
@@ -52,8 +55,8 @@ func (q *linkQuota) take(uid uint32) *share {
 func (q *linkQuota) giveBack(s *share) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.total--
 	s.links--
+	_ = s.linked.Set(s.links, 0)
 }
 
 // charge counts the descriptors that have come against their user's share.

@@ -23,6 +23,6 @@ func TestWhatOneUserCanMakeItsAgentRememberDoesNotGrowWithItsLinks(t *testing.T)
 		remembered += len(r.unmovable)
 	}
 	if remembered > maxUnmovable {
-		t.Errorf("each of its %d links may make up %d sockets", maxLinksPerUser, maxUnmovable)
+		t.Errorf("each of its links may make up %d sockets", maxUnmovable)
 	}
 }
