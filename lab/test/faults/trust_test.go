@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -120,6 +121,7 @@ func TestANodeHasOnlyItsOwnPowers(t *testing.T) {
 			"a front's removal":        clientv3.OpDelete(members + "fronts/front1"),
 			"a front's report":         clientv3.OpPut("/relay/fronts/reports/front1", "{}"),
 			"another's claims":         clientv3.OpPut("/relay/steering/claims/"+r.Record("gw1").Addr.String(), ""),
+			"another's holdings":       clientv3.OpDelete(fmt.Sprintf("/relay/steering/holdings/%v/%x", r.Record("gw1").Addr, r.Record("gw1").Incarnation)),
 			"the layout":               clientv3.OpTxn(nil, nil, []clientv3.Op{clientv3.OpPut("/relay/layout", "{}")}),
 			"a restoration":            clientv3.OpPut(members+"stage", string(fleet.Restoring)),
 			"the generation's end":     clientv3.OpPut(members+"ended/"+first, `"`+first+`"`),

@@ -93,14 +93,11 @@ func deleteHoldings(owner steering.Peer) []clientv3.Op {
 func holdingsIn(bases, changes []*mvccpb.KeyValue, buckets uint32) ([]steering.Holdings, error) {
 	logs := map[steering.Peer][]steering.Change{}
 	for _, kv := range changes {
-		var in wire.Change
-		err := proto.Unmarshal(kv.Value, &in)
-		removed, badRemoved := wire.DecodeHoldings(in.GetRemoved(), buckets)
-		added, badAdded := wire.DecodeHoldings(in.GetAdded(), buckets)
-		if err := cmp.Or(err, badRemoved, badAdded); err != nil {
-			return nil, fmt.Errorf("%s: %w", kv.Key, err)
+		c, err := decodeChange(kv, buckets)
+		if err != nil {
+			return nil, err
 		}
-		logs[added.Owner] = append(logs[added.Owner], steering.Change{Removed: removed, Added: added})
+		logs[c.Added.Owner] = append(logs[c.Added.Owner], c)
 	}
 	all, err := decodeHoldings(bases, basesPrefix, buckets)
 	for i, h := range all {
@@ -116,6 +113,17 @@ func logIn(owner steering.Peer, base, changes []*mvccpb.KeyValue, buckets uint32
 		return steering.Holdings{Owner: owner}, holdingsLog{owner: owner}, err
 	}
 	return stored[0], holdingsLog{owner, base[0].ModRevision, len(changes)}, err
+}
+
+func decodeChange(kv *mvccpb.KeyValue, buckets uint32) (steering.Change, error) {
+	var in wire.Change
+	err := proto.Unmarshal(kv.Value, &in)
+	removed, badRemoved := wire.DecodeHoldings(in.GetRemoved(), buckets)
+	added, badAdded := wire.DecodeHoldings(in.GetAdded(), buckets)
+	if err := cmp.Or(err, badRemoved, badAdded); err != nil {
+		return steering.Change{}, fmt.Errorf("%s: %w", kv.Key, err)
+	}
+	return steering.Change{Removed: removed, Added: added}, nil
 }
 
 // decodeHoldings decodes those of kvs that are under prefix.

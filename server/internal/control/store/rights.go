@@ -34,6 +34,7 @@ type write struct {
 	name   string // what follows the rule's prefix
 	value  []byte
 	delete bool
+	beside []string // the keys that are put with it, whatever else happens
 }
 
 // A rule says who may write a key, or if that ends with a slash, the keys under it.
@@ -55,7 +56,7 @@ var rules = []rule{
 
 	// Its own.
 	{key: gatewaysPrefix, roles: nodes, may: Writer.mayEditGateway},
-	{key: newClaimsPrefix, roles: fleet.GatewayRole, may: Writer.isAtAddr},
+	{key: newClaimsPrefix, roles: fleet.GatewayRole, may: Writer.mayEditNewClaims},
 	{key: witnessedPrefix, roles: fleet.GatewayRole, may: namesNoOther(gatewaysPrefix)},
 	{key: removedPrefix, roles: fleet.GatewayRole, may: func(w Writer, c write) bool { return c.delete && w.isAtAddr(c) }},
 	{key: frontsPrefix, roles: fleet.FrontRole, may: Writer.mayEditFront},
@@ -72,13 +73,13 @@ var rules = []rule{
 	{key: sightingsPrefix, roles: fleet.GatewayRole, may: puts},
 
 	// Failover, which any node may plan.
-	{key: basesPrefix, roles: nodes, may: always},
-	{key: changesPrefix, roles: nodes, may: always},
+	{key: basesPrefix, roles: nodes, may: Writer.mayEditBase},
+	{key: changesPrefix, roles: nodes, may: Writer.mayEditChanges},
 	{key: commitsPrefix, roles: nodes, may: always},
 	{key: successionKey, roles: nodes, may: puts},
 	{key: standInKey, roles: nodes, may: puts},
-	{key: root + "planned", roles: nodes, may: puts},
-	{key: membersPrefix + "called", roles: nodes, may: puts},
+	{key: plannedKey, roles: nodes, may: puts},
+	{key: calledKey, roles: nodes, may: puts},
 
 	// What is still worth hearing from one who has missed a restoration. Fronts judge deaths in any case.
 	{key: endedPrefix, roles: nodes, may: func(w Writer, c write) bool { return puts(w, c) && w.isPast(c) }},
@@ -86,10 +87,10 @@ var rules = []rule{
 	{key: buriedPrefix, roles: fleet.FrontRole, may: puts},
 }
 
-// Check returns an error that names the first of ops which w may not carry out.
-func (w Writer) Check(ops []*pb.RequestOp) error {
-	key := w.firstRefused(ops)
-	if key == "" || w.believesMemories() && !slices.ContainsFunc(flatten(ops), endsGeneration) {
+// Check returns an error that names the first write, in either branch of a transaction, which w may not make.
+func (w Writer) Check(then, otherwise []*pb.RequestOp) error {
+	key := cmp.Or(w.firstRefused(then), w.firstRefused(otherwise))
+	if key == "" || w.believesMemories() && !slices.ContainsFunc(flatten(slices.Concat(then, otherwise)), endsGeneration) {
 		return nil
 	}
 	return fmt.Errorf("a certificate for %v may not write %q", w.Roles, key)
@@ -111,9 +112,15 @@ func flatten(ops []*pb.RequestOp) (writes []*pb.RequestOp) {
 }
 
 func (w Writer) firstRefused(ops []*pb.RequestOp) string {
+	var beside []string
+	for _, op := range ops {
+		if put := op.GetRequestPut(); put != nil {
+			beside = append(beside, string(put.Key))
+		}
+	}
 	for _, op := range flatten(ops) {
 		put, del := op.GetRequestPut(), op.GetRequestDeleteRange()
-		c := write{key: string(put.GetKey()) + string(del.GetKey()), value: put.GetValue(), delete: del != nil}
+		c := write{key: string(put.GetKey()) + string(del.GetKey()), value: put.GetValue(), delete: del != nil, beside: beside}
 		i := slices.IndexFunc(rules, func(r rule) bool {
 			return c.key == r.key || strings.HasSuffix(r.key, "/") && strings.HasPrefix(c.key, r.key)
 		})

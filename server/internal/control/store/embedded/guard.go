@@ -117,13 +117,13 @@ func (g *guard) call(ctx context.Context, request any, info *grpc.UnaryServerInf
 	if !g.id.Rules().NeedRoles && !store.RulesIn(now.read).NeedRoles { // an older build could not tell a refusal from a fault
 		return handle(ctx, request)
 	}
-	if w.Check(slices.Concat(txn.Success, txn.Failure)) == nil && now.err == nil {
+	if w.Check(txn.Success, txn.Failure) == nil && now.err == nil {
 		return handle(ctx, request)
 	}
 
 	// This member may lag, or the caller may, and then its own conditions fail. Neither is a reason to refuse.
 	trial := &pb.TxnRequest{Compare: txn.Compare, Success: linearizable, Failure: txn.Failure}
-	if err := w.Check(txn.Failure); err != nil {
+	if err := w.Check(nil, txn.Failure); err != nil {
 		return nil, g.refuse(cert, err)
 	}
 	tried, err := try(ctx, trial, isTxn, server, handle)
@@ -131,7 +131,7 @@ func (g *guard) call(ctx context.Context, request any, info *grpc.UnaryServerInf
 		return tried, err
 	}
 	now = view{ctx: ctx, server: server, revision: tried.Header.Revision}
-	why := w.Check(txn.Success)
+	why := w.Check(txn.Success, nil)
 	if why != nil && store.Discards(txn.Success) {
 		why = now.second(w)
 	}
