@@ -20,7 +20,11 @@ const (
 	// slackEach bounds both, for each connection. A few cost the workers too little to be worth a wait.
 	slackEach = 500 * time.Microsecond
 
-	// A drain with a deadline spreads its handoffs over pacedShare of it, and may
+	// A drain on notice spreads its handoffs over noticeShare of what the fronts leave it, so most is still there if a target
+	// fails. But nobody feels gentleRate, and an operator or a shutdown should not wait for longer than longestSpread.
+	noticeShare, gentleRate, longestSpread = 0.4, 1_000, 10 * time.Second
+
+	// A drain that is told how long to take spreads its handoffs over pacedShare of it, and may
 	// be late by slackShare. The rest is for stragglers and fronts.
 	pacedShare = 0.55
 	slackShare = 0.2
@@ -43,9 +47,10 @@ type Pace struct {
 	lends   bool
 	shelved [2]schedule // earliest and latest, while it does
 
+	total   int
 	spent   int
 	next    time.Time // by the rate of catching up
-	window  window
+	lanes   lanes
 	hurried bool
 }
 
@@ -68,7 +73,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 // FlatOut goes as fast as freezes allow, and waits out bursts for up to slack.
 func FlatOut(begun time.Time, slack time.Duration, total int) *Pace {
 	slack = min(slack, time.Duration(total)*slackEach)
-	return &Pace{begun: begun, latest: schedule{slack, SteadyRate, math.MaxInt64}, overdue: schedule{DrainSlack + time.Second, SteadyRate, math.MaxInt64}}
+	return &Pace{begun: begun, total: total, latest: schedule{slack, SteadyRate, math.MaxInt64}, overdue: schedule{DrainSlack + time.Second, SteadyRate, math.MaxInt64}}
 }
 
 // ToRelieve is FlatOut for a move, which accepts longer freezes to be over sooner.
@@ -81,9 +86,22 @@ func ToRelieve(begun time.Time, total int) *Pace {
 // ToMeet is FlatOut for a drain that has only so long. It gives way for no longer than lets it be done in half of that,
 // and is overdue once it would need three quarters.
 func ToMeet(begun time.Time, deadline time.Duration, total int) *Pace {
+	deadline = max(deadline, time.Millisecond)
 	p := FlatOut(begun, max(min(DrainSlack, (deadline-ForFronts)/5), 0), total)
 	p.latest.rate = max(SteadyRate, float64(total)/(deadline/2-p.latest.delay).Seconds())
 	p.overdue = schedule{deadline / 4, float64(max(total, 1)) / (deadline / 2).Seconds(), 3 * deadline / 4}
+	return p
+}
+
+// OnNotice is ToMeet for a drain that gains nothing by ending early. It goes no faster than ends it in good time, since
+// moves that are spread out take processors that are idle. Hosts that cannot keep up with that go as fast as they can.
+func OnNotice(begun time.Time, notice time.Duration, total int) *Pace {
+	p := ToMeet(begun, notice, total)
+	span := min(seconds((notice-ForFronts).Seconds()*noticeShare), seconds(float64(total)/gentleRate), longestSpread)
+	if span > 0 {
+		rate, late := float64(total)/span.Seconds(), min(DrainSlack, span/2)
+		p.earliest, p.latest = schedule{0, rate, span}, schedule{late, rate, late + span}
+	}
 	return p
 }
 
@@ -93,7 +111,7 @@ func SpreadOver(begun time.Time, within time.Duration, total int) *Pace {
 	late = max(min(late, within-span-longestBudget-ForFronts), 0)
 	rate := float64(max(total, 1)) / span.Seconds()
 	after := func(delay time.Duration) schedule { return schedule{delay, rate, delay + span} }
-	return &Pace{begun: begun, earliest: after(0), latest: after(late), overdue: after(late + within/20)}
+	return &Pace{begun: begun, total: total, earliest: after(0), latest: after(late), overdue: after(late + within/20)}
 }
 
 // Lend makes every handoff due at once, even in a burst, for as long as the gateway lends its buckets.
@@ -106,8 +124,8 @@ func (p *Pace) Lend(lends bool) {
 }
 
 // Size is how much the next handoff should weigh, if its pieces are like this one.
-func (p *Pace) Size(now time.Time, piece placement.Batch) int {
-	size := p.terms(now).size * piece.Weight() / p.window.cost(piece)
+func (p *Pace) Size(piece placement.Batch) int {
+	size := Batch * piece.Weight() / p.lanes.cost(piece)
 	if p.earliest.rate > 0 { // a second's worth, or a slow drain would seem stuck for minutes between handoffs
 		return min(int(p.earliest.rate), size)
 	}
@@ -125,21 +143,24 @@ func (p *Pace) Due(b placement.Batch) time.Time {
 
 // Begin notes that a handoff has begun.
 func (p *Pace) Begin(now time.Time, b placement.Batch) {
-	p.window.begin(b)
+	p.lanes.begin(b)
 	if p.spent += work(b); p.earliest.rate > 0 {
 		p.next = now.Add(seconds(float64(work(b)) / p.earliest.rate / catchUp))
 	}
 }
 
+// Left is the work that has yet to begin.
+func (p *Pace) Left() int { return max(p.total-p.spent, 0) }
+
 // HasRoom reports whether another handoff may join those under way.
-func (p *Pace) HasRoom(now time.Time) bool { return p.window.hasRoom(p.terms(now)) }
+func (p *Pace) HasRoom(now time.Time) bool { return p.lanes.hasRoom(p.terms(now)) }
 
 // End learns from a handoff that has been decided.
 func (p *Pace) End(now time.Time, b placement.Batch, d handoff.Decided) {
 	if d.Outcome != handoff.Committed {
 		p.spent -= work(b) // it will have to be done again
 	}
-	p.window.end(b, d, p.terms(now))
+	p.lanes.end(b, d, p.terms(now))
 }
 
 // Overdue reports whether the operation is so late that it puts time first.

@@ -68,7 +68,7 @@ func (op *Operation) timeLeft() time.Duration {
 }
 
 func (op *Operation) awaitOthersWarned(ctx context.Context, work int) {
-	if !op.isLastChance() || op.before.Connections == 0 || op.isShortOfTime(work) {
+	if op.before.Connections == 0 || op.isShortOfTime(work) {
 		return
 	}
 	ctx, cancel := context.WithDeadline(ctx, op.begun.Add(op.atMost(longestWarning, warningShare)))

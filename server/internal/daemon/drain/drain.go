@@ -55,8 +55,10 @@ func (op *Operation) drain(ctx context.Context) error {
 
 	total := pace.Work(op.before.Connections, op.before.Buckets)
 	pacer := pace.FlatOut(op.begun, pace.DrainSlack, total)
-	if op.deadline > 0 {
+	if op.isLastChance() {
 		op.awaitOthersWarned(ctx, total)
+		pacer = pace.OnNotice(time.Now(), op.timeLeft(), total)
+	} else if op.deadline > 0 { // a roll's, which has other hosts waiting
 		pacer = pace.ToMeet(op.begun, op.deadline, total)
 	} else if op.within > 0 {
 		pacer = pace.SpreadOver(op.begun, op.within, total)

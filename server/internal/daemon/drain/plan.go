@@ -44,7 +44,7 @@ func (p *plan) share(target steering.Peer) *share {
 }
 
 // next returns the share with the fewest handoffs under way, and then the most still
-// to come. So a target that is slow or dead holds no more than its part of the window.
+// to come. So a target that is slow or dead holds no more than its part of the lanes.
 func (p *plan) next(mayGo func(*share) bool) (next *share) {
 	for _, s := range p.shares {
 		if len(s.batches) == 0 || s.failures >= maxFailures {

@@ -65,7 +65,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 			return r
 		} else if more && pacer.HasRoom(time.Now()) {
 			now := time.Now()
-			b, rest, why := choose(now, plan, pacer, &op.credit, op.bursting.Load() && !op.hurried.Load())
+			b, rest, why := choose(now, plan, pacer, &op.credit, op.bursting.Load() && !op.isShortOfTime(pacer.Left()))
 			if rest == 0 {
 				running, gaveWayAt = running+1, time.Time{}
 				op.credit.begin(b)
@@ -119,7 +119,7 @@ func choose(now time.Time, plan *plan, pacer *pace.Pace, credit *credit, burstin
 	if next == nil {
 		return b, lookAgain / 2, []obstacle{{why: awaitingReceipts}}
 	}
-	b, pieces := next.join(pacer.Size(now, next.batches[0]), max(credit.room(next.target.Addr), 0))
+	b, pieces := next.join(pacer.Size(next.batches[0]), max(credit.room(next.target.Addr), 0))
 	if rest = pacer.Due(b).Sub(now); rest > 0 {
 		return b, rest, nil
 	}
