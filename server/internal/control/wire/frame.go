@@ -68,7 +68,7 @@ func (c *codec) offer(o *handoff.Offer) {
 	list(c, &o.Claims, (*codec).claim)
 	list(c, &o.Demand, (*codec).demand)
 	list(c, &o.Services, (*codec).demand)
-	c.flag(&o.FollowUp, &o.Patient, &o.AllServices, &o.NoReceipt)
+	c.flag(&o.FollowUp, &o.Patient, &o.AllServices, &o.NoReceipt, &o.More)
 }
 
 func (c *codec) demand(d *handoff.Demand) {

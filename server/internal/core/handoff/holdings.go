@@ -17,6 +17,8 @@ type publishing struct {
 
 	routine    uint64        // no change up to this version is in a hurry
 	batchUntil time.Duration // how long those may wait
+
+	unoffered map[steering.Peer]int // how many buckets of the last Intend have yet to be offered to each target
 }
 
 func (p *publishing) wanted() bool { return p.asked < p.version }
@@ -36,15 +38,26 @@ func (p *publishing) routineSince(version uint64) {
 	}
 }
 
+// noteOffer reports whether more buckets are to follow these to their target.
+func (p *publishing) noteOffer(to steering.Peer, buckets int) bool {
+	if p.unoffered[to] <= buckets {
+		delete(p.unoffered, to)
+		return false
+	}
+	p.unoffered[to] -= buckets
+	return true
+}
+
 // batching reports whether a write should wait for buckets that are about to move. A source's last handoff never waits.
 func (n *Node) batching() bool {
 	if p := &n.publishing; p.routine < p.version || n.now >= p.batchUntil {
 		return false
 	}
-	more := slices.ContainsFunc(n.sources, func(s *source) bool { return s.state < committed && s.givesBuckets() })
+	more := len(n.publishing.unoffered) > 0 ||
+		slices.ContainsFunc(n.sources, func(s *source) bool { return s.state < committed && s.givesBuckets() })
 	for _, t := range n.targets {
 		if t.state == active {
-			if more = n.expectsBuckets(t.peer); !more {
+			if more = t.more || n.expectsBuckets(t.peer); !more {
 				break
 			}
 		}
@@ -57,7 +70,8 @@ func (n *Node) expectsBuckets(from steering.Peer) bool {
 }
 
 func (n *Node) publish() {
-	if p := &n.publishing; p.wanted() && n.now >= p.next && !n.batching() {
+	// A command may be waiting for the last write of a batch.
+	if p := &n.publishing; p.wanted() && (n.now >= p.next || p.routine == p.version) && !n.batching() {
 		p.asked, p.next = p.version, n.now+publishInterval
 		n.do(Publish{})
 	}
@@ -114,7 +128,9 @@ func (in Intend) apply(n *Node) {
 			n.withdrawIntent(b)
 		}
 	}
+	n.publishing.unoffered = map[steering.Peer]int{}
 	for _, m := range in.Moves {
+		n.publishing.unoffered[m.Target]++
 		n.intend(n.bucket(m.Bucket), m.Target)
 		n.bucket(m.Bucket).needsAll = in.AllServices
 	}

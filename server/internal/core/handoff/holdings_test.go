@@ -66,3 +66,32 @@ func TestNoOtherWriteWaitsForAHandoff(t *testing.T) {
 		}
 	}
 }
+
+func TestHandoffsThatAreSpreadOutShareAWriteAndTheLastWaitsForNothing(t *testing.T) {
+	source, target := newNode(0), newNode(0)
+	var moves []Move
+	for b := range steering.Bucket(3) {
+		source.own(source.bucket(b), 1)
+		moves = append(moves, Move{b, there})
+	}
+	source.Step(0, Intend{Moves: moves})
+	target.Step(0, Tick{})
+	stored(source)
+	stored(target)
+	for i, m := range moves {
+		o := only[Message](t, source.Step(0, Start{Request: 1, Buckets: []steering.Bucket{m.Bucket}}))
+		id := only[Message](t, hear(target, o.ID, o.Body)).Body.(Admit).Handoff
+		for _, ev := range []Event{from(there, id, Prepare{}), Restored{Handoff: id}, from(there, id, Decision{Commit: true})} {
+			target.Step(0, ev)
+		}
+		hear(source, o.ID, Admit{Handoff: id})
+		for _, ev := range []Event{Flushed{id}, Dumped{Handoff: id}, from(there, id, Vote{}), Settled{id}, from(there, id, Ack{})} {
+			source.Step(0, ev)
+		}
+		for role, n := range map[string]*Node{"source": source, "target": target} {
+			if wrote := has[Publish](n.Step(0, Tick{})); wrote != (i == len(moves)-1) {
+				t.Errorf("after handoff %d, did the %s write? %v", i, role, wrote)
+			}
+		}
+	}
+}

@@ -49,7 +49,7 @@ const (
 	sweepInterval   = 50 * time.Millisecond
 	// A target's deadlines are longer than a source's, and each tick wakes it.
 	briskTick, targetsTick = 2 * time.Millisecond, adoptTimeout / 10
-	// batchInterval is the pause between writes while handoffs overlap. It leaves the store half of a source's wait for an Ack.
+	// batchInterval is the pause between writes while more handoffs are to come. It leaves the store half of a source's wait for an Ack.
 	batchInterval = 2 * retryInterval
 	// hurriedSweep is the interval while more handshakes have had their time than one sweep can end.
 	hurriedSweep = 10 * time.Millisecond

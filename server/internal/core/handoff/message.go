@@ -32,6 +32,7 @@ type Offer struct {
 
 	AllServices bool // a target that lacks any of them is to refuse
 	NoReceipt   bool // the source would not understand one
+	More        bool // buckets are to follow, whose claims may share a write with these
 }
 
 // Demand is how many sockets of one service an Offer may bring.

@@ -115,7 +115,7 @@ func (s *source) offer() {
 	s.sources = append(s.sources, s)
 
 	offer := s.scope.offer(s)
-	offer.Patient = s.patience > 0
+	offer.Patient, offer.More = s.patience > 0, s.givesBuckets() && s.publishing.noteOffer(s.peer, len(s.parts))
 	for _, b := range s.parts {
 		b.busy = true
 		offer.Claims = append(offer.Claims, steering.Claim{Bucket: b.id, Epoch: b.intent.Epoch})

@@ -43,6 +43,7 @@ type target struct {
 	adopters  []*worker // of its loans, at the vote
 	refused   []Refusal
 	noReceipt bool   // as in the Offer
+	more      bool   // likewise
 	doomed    bool   // discard as soon as the restore is done
 	storedAt  uint64 // the version of the holdings that has its claims
 }
