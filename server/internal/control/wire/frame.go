@@ -3,8 +3,10 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/flat"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -14,69 +16,80 @@ import (
 
 // AppendMessage is the inverse of [ParseMessage].
 func AppendMessage(to []byte, m handoff.Message) []byte {
-	c := &codec{bytes: to}
+	c := &codec{Coder: flat.Writer(to)}
 	c.message(&m)
-	return c.bytes
+	return c.Written()
 }
 
 // ParseMessage checks and decodes a message for a fleet with this many buckets. Its snapshots are slices of from.
 func ParseMessage(from []byte, buckets uint32) (m handoff.Message, _ error) {
-	c := &codec{decoder: decoder{buckets: buckets}, bytes: from, reading: true}
+	c := &codec{flat.Reader(from), decoder{buckets: buckets}}
 	c.message(&m)
 	c.check(m.From.Incarnation != 0, "the sender has no incarnation")
-	c.check(len(c.bytes) == 0, "it goes on past its last field")
+	if c.Flawed() || c.err == nil { // what it has made of the zeros after a flaw says nothing
+		c.err = c.End()
+	}
 	return m, c.result("message")
 }
 
+// bodies are numbered from 1, in this order.
+var bodies = []bodyCodec{
+	bodyOf((*codec).offer),
+	bodyOf((*codec).admit),
+	bodyOf((*codec).refuse),
+	bodyOf((*codec).prepare),
+	bodyOf(func(c *codec, v *handoff.Vote) { list(c, &v.Refused, (*codec).refusal) }),
+	bodyOf(func(c *codec, d *handoff.Decision) { c.Bools(&d.Commit) }),
+	bodyOf(func(*codec, *handoff.Ack) {}),
+	bodyOf((*codec).receipt),
+	bodyOf(func(*codec, *handoff.Query) {}),
+	bodyOf(func(c *codec, r *handoff.Recall) { c.claim(&r.Claim) }),
+	bodyOf((*codec).list),
+	bodyOf((*codec).held),
+}
+
+type bodyCodec struct {
+	is   func(handoff.Body) bool
+	code func(*codec, handoff.Body) handoff.Body
+}
+
+func bodyOf[B handoff.Body](fields func(*codec, *B)) bodyCodec {
+	return bodyCodec{
+		is: func(body handoff.Body) bool { _, is := body.(B); return is },
+		code: func(c *codec, body handoff.Body) handoff.Body {
+			b, _ := body.(B)
+			fields(c, &b)
+			return b
+		},
+	}
+}
+
+// message is given a copy.
 func (c *codec) message(m *handoff.Message) {
 	c.peer(&m.From)
 	c.peer(&m.To)
 	number(c, &m.ID)
-	c.check(body(c, m, 1, (*codec).offer) ||
-		body(c, m, 2, (*codec).admit) ||
-		body(c, m, 3, (*codec).refuse) ||
-		body(c, m, 4, (*codec).prepare) ||
-		body(c, m, 5, func(c *codec, v *handoff.Vote) { list(c, &v.Refused, (*codec).refusal) }) ||
-		body(c, m, 6, func(c *codec, d *handoff.Decision) { c.flag(&d.Commit) }) ||
-		body(c, m, 7, func(*codec, *handoff.Ack) {}) ||
-		body(c, m, 8, (*codec).receipt) ||
-		body(c, m, 9, func(*codec, *handoff.Query) {}) ||
-		body(c, m, 10, func(c *codec, r *handoff.Recall) { c.claim(&r.Claim) }) ||
-		body(c, m, 11, (*codec).list) ||
-		body(c, m, 12, (*codec).held),
-		"it has no body that this version knows")
-}
-
-// body reports whether m's is a B, which begins with the byte kind.
-func body[B handoff.Body](c *codec, m *handoff.Message, kind byte, fields func(*codec, *B)) bool {
-	have, is := m.Body.(B)
-	if c.reading {
-		is = len(c.bytes) > 0 && c.bytes[0] == kind
+	kind := uint8(1 + slices.IndexFunc(bodies, func(b bodyCodec) bool { return b.is(m.Body) }))
+	if c.Uint8s(&kind); kind == 0 || int(kind) > len(bodies) {
+		c.check(false, "it has no body that this version knows")
+		return
 	}
-	if !is {
-		return false
-	}
-	b := new(have)
-	number(c, &kind)
-	if fields(c, b); c.reading {
-		m.Body = *b
-	}
-	return true
+	m.Body = bodies[kind-1].code(c, m.Body)
 }
 
 func (c *codec) offer(o *handoff.Offer) {
 	list(c, &o.Claims, (*codec).claim)
 	list(c, &o.Demand, (*codec).demand)
 	list(c, &o.Services, (*codec).demand)
-	c.flag(&o.FollowUp, &o.Patient, &o.AllServices, &o.NoReceipt, &o.More)
+	c.Bools(&o.FollowUp, &o.Patient, &o.AllServices, &o.NoReceipt, &o.More)
 }
 
 func (c *codec) demand(d *handoff.Demand) {
 	number(c, &d.Port)
 	c.count(&d.Conns)
 	c.anyAddr(&d.VIP)
-	c.text(&d.User)
-	c.flag(&d.Bound, &d.Wildcard, &d.Open)
+	c.String(&d.User)
+	c.Bools(&d.Bound, &d.Wildcard, &d.Open)
 }
 
 func (c *codec) admit(a *handoff.Admit) {
@@ -84,7 +97,7 @@ func (c *codec) admit(a *handoff.Admit) {
 	c.epoch(&a.Floor)
 	number(c, &a.Extra)
 	c.count(&a.Room)
-	c.flag(&a.NoReceipt)
+	c.Bools(&a.NoReceipt)
 }
 
 func (c *codec) refuse(r *handoff.Refuse) {
@@ -93,7 +106,7 @@ func (c *codec) refuse(r *handoff.Refuse) {
 		c.checkGateway(r.Owner)
 	}
 	c.epoch(&r.Epoch)
-	c.flag(&r.Disowned)
+	c.Bools(&r.Disowned)
 }
 
 func (c *codec) prepare(p *handoff.Prepare) {
@@ -109,11 +122,11 @@ func (c *codec) prepare(p *handoff.Prepare) {
 func (c *codec) conn(conn *handoff.Conn) {
 	c.flow(&conn.Flow)
 	number(c, &conn.Epoch)
-	c.blob(&conn.Snapshot)
+	c.Bytes(&conn.Snapshot)
 	list(c, &conn.Legs, (*codec).flow)
 	c.check(len(conn.Legs) <= handoff.MaxLegs, "a client with too many legs")
-	c.addrPort(&conn.Service)
-	c.flag(&conn.Wildcard)
+	c.AddrPort(&conn.Service)
+	c.Bools(&conn.Wildcard)
 }
 
 func (c *codec) straggler(s *handoff.Straggler) {
@@ -125,9 +138,7 @@ func (c *codec) straggler(s *handoff.Straggler) {
 func (c *codec) ended(e *handoff.Ended) {
 	c.flow(&e.Flow)
 	c.duration(&e.For)
-	number(c, &e.Seq)
-	number(c, &e.Ack)
-	number(c, &e.Clock)
+	c.Uint32s(&e.Seq, &e.Ack, &e.Clock)
 }
 
 func (c *codec) quiet(q *handoff.Quiet) {
@@ -136,11 +147,11 @@ func (c *codec) quiet(q *handoff.Quiet) {
 }
 
 func (c *codec) opening(o *steering.Opening) {
-	if c.flow(&o.Flow); c.reading {
-		_, err := binary.Decode(c.take(uint64(binary.Size(o.Terms))), binary.BigEndian, &o.Terms)
+	c.flow(&o.Flow)
+	terms, _ := binary.Append(nil, binary.BigEndian, o.Terms) // every field has a fixed size
+	if terms = c.fixed(terms, len(terms)); c.Reading() {
+		_, err := binary.Decode(terms, binary.BigEndian, &o.Terms)
 		c.check(err == nil && o.Sent <= 0 && o.Sent > -time.Hour, "a handshake that is cut short, or of an impossible age")
-	} else {
-		c.bytes, _ = binary.Append(c.bytes, binary.BigEndian, o.Terms) // every field has a fixed size
 	}
 }
 
@@ -166,7 +177,7 @@ func (c *codec) held(h *handoff.Held) {
 	c.claim(&h.Claim)
 	list(c, &h.Flows, (*codec).heldFlow)
 	list(c, &h.Ended, (*codec).ended)
-	c.flag(&h.Reclaim)
+	c.Bools(&h.Reclaim)
 }
 
 func (c *codec) heldFlow(h *handoff.HeldFlow) {
@@ -174,7 +185,7 @@ func (c *codec) heldFlow(h *handoff.HeldFlow) {
 	atMost(c, &h.State, uint64(handoff.TimeWait), "a socket in state %d")
 	atMost(c, &h.Age, math.MaxInt64, "an age of %d ns")
 	number(c, &h.Hearing)
-	c.flag(&h.Oldest)
+	c.Bools(&h.Oldest)
 }
 
 func (c *codec) claim(claim *steering.Claim) {

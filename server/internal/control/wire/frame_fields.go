@@ -1,30 +1,20 @@
 package wire
 
 import (
-	"encoding/binary"
 	"math"
 	"net/netip"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/flat"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// A codec appends fields to its bytes, or takes them from the front. It stores through
-// a pointer only when it is reading, since the agent's loop shares what is being written.
+// A codec is a [flat.Coder] that also checks what it reads. It stores through a pointer
+// only when it is reading, since the agent's loop shares what is being written.
 type codec struct {
+	flat.Coder
 	decoder
-	bytes   []byte
-	reading bool
-}
-
-// take returns nil once anything is wrong.
-func (c *codec) take(n uint64) (taken []byte) {
-	if c.check(n <= uint64(len(c.bytes)), "it is cut short"); c.err != nil {
-		return nil
-	}
-	taken, c.bytes = c.bytes[:n:n], c.bytes[n:]
-	return taken
 }
 
 type integer interface {
@@ -32,16 +22,12 @@ type integer interface {
 }
 
 func number[T integer](c *codec, v *T) {
-	if !c.reading {
-		c.bytes = binary.AppendUvarint(c.bytes, uint64(*v))
+	wide := uint64(*v)
+	if c.Uint64(&wide); !c.Reading() {
 		return
 	}
-	read, size := binary.Uvarint(c.bytes)
-	if c.check(size > 0, "it is cut short"); c.take(uint64(size)) == nil {
-		return
-	}
-	if *v = T(read); uint64(*v) != read {
-		c.check(false, "%d is out of range", read)
+	if *v = T(wide); uint64(*v) != wide {
+		c.check(false, "%d is out of range", wide)
 	}
 }
 
@@ -54,11 +40,11 @@ func atMost[T integer](c *codec, v *T, most uint64, complaint string) {
 // list believes a length only as far as the items arrive.
 func list[T any](c *codec, all *[]T, item func(*codec, *T)) {
 	n := len(*all)
-	if c.count(&n); c.reading && n > 0 && c.err == nil {
+	if c.count(&n); c.Reading() && n > 0 {
 		*all = make([]T, 0, min(n, 256))
 	}
-	for i := 0; i < n && (!c.reading || c.err == nil); i++ {
-		if c.reading {
+	for i := 0; i < n && !c.Flawed(); i++ {
+		if c.Reading() {
 			var zero T
 			*all = append(*all, zero)
 		}
@@ -75,58 +61,32 @@ func (c *codec) epoch(e *steering.Epoch) {
 }
 
 func (c *codec) bucket(b *steering.Bucket) {
-	if number(c, b); c.reading {
+	if number(c, b); c.Reading() {
 		c.decoder.bucket(uint32(*b))
 	}
 }
 
-// flag packs up to seven in a byte.
-func (c *codec) flag(flags ...*bool) {
-	var bits uint8
-	for i, set := range flags {
-		if *set {
-			bits |= 1 << i
-		}
+// fixed codes so many bytes, and returns nil if there are not.
+func (c *codec) fixed(b []byte, size int) []byte {
+	if c.Bytes(&b); len(b) != size {
+		c.check(false, "a field of %d bytes that should have %d", len(b), size)
+		return nil
 	}
-	if atMost(c, &bits, 1<<len(flags)-1, "unknown flags among %#x"); c.reading {
-		for i, set := range flags {
-			*set = bits&(1<<i) != 0
-		}
-	}
-}
-
-func (c *codec) blob(b *[]byte) {
-	n := uint64(len(*b))
-	if number(c, &n); !c.reading {
-		c.bytes = append(c.bytes, *b...)
-	} else if n > 0 {
-		*b = c.take(n)
-	}
-}
-
-func (c *codec) text(s *string) {
-	b := []byte(*s)
-	if c.blob(&b); c.reading {
-		*s = string(b)
-	}
+	return b
 }
 
 func (c *codec) flow(f *steering.Flow) {
-	if !c.reading {
-		key := f.Key()
-		c.bytes = append(c.bytes, key[:]...)
-	} else if key := c.take(uint64(len(steering.FlowKey{}))); key != nil {
-		*f = steering.FlowKey(key).Flow()
+	key := f.Key()
+	if read := c.fixed(key[:], len(key)); read != nil && c.Reading() {
+		*f = steering.FlowKey(read).Flow()
 	}
 }
 
 // anyAddr takes the zero address too.
 func (c *codec) anyAddr(a *netip.Addr) {
-	b := a.AsSlice()
-	if c.blob(&b); c.reading {
-		if *a, _ = netip.AddrFromSlice(b); len(b) > 0 && !a.IsValid() {
-			c.check(false, "an address of %d bytes", len(b))
-		}
+	both := netip.AddrPortFrom(*a, 0)
+	if c.AddrPort(&both); c.Reading() {
+		*a = both.Addr()
 	}
 }
 
@@ -135,19 +95,11 @@ func (c *codec) gateway(a *netip.Addr) {
 	c.checkGateway(*a)
 }
 
-func (c *codec) addrPort(a *netip.AddrPort) {
-	addr, port := a.Addr(), a.Port()
-	c.anyAddr(&addr)
-	if number(c, &port); c.reading && addr.IsValid() {
-		*a = netip.AddrPortFrom(addr, port)
-	}
-}
-
 // reason accepts the codes of newer versions, as [reason.Other].
 func (c *codec) reason(r *reason.Reason) {
 	code, text := int(r.Code), r.Text
 	c.count(&code)
-	if c.text(&text); c.reading {
+	if c.String(&text); c.Reading() {
 		*r = reason.Known(code).Because(text)
 	}
 }

@@ -66,19 +66,19 @@ func TestMalformedFramesAreRefusedByName(t *testing.T) {
 	frame := func(body handoff.Body) []byte { return wire.AppendMessage(nil, message(body)) }
 	vote := frame(handoff.Vote{})
 	for want, encoded := range map[string][]byte{
-		"no body":                     frame(nil),
-		"no incarnation":              wire.AppendMessage(nil, handoff.Message{From: steering.Peer{Addr: alice.Addr}, To: bob, Body: handoff.Ack{}}),
-		"not a gateway's address":     wire.AppendMessage(nil, handoff.Message{From: alice, Body: handoff.Ack{}}),
-		"bucket 16 in a fleet of 16":  frame(handoff.Recall{Claim: steering.Claim{Bucket: buckets}}),
-		"out of range":                frame(handoff.Admit{Floor: steering.MaxEpoch + 1}),
-		"a duration of -1 ns":         frame(handoff.Prepare{Waited: -1}),
-		"a count of -1":               frame(handoff.Receipt{Served: -1}),
-		"too many legs":               frame(handoff.Prepare{Conns: []handoff.Conn{{Legs: make([]steering.Flow, handoff.MaxLegs+1)}}}),
-		"an impossible age":           frame(handoff.Prepare{Openings: []steering.Opening{{Terms: steering.Terms{Sent: 1}}}}),
-		"a refusal without a reason":  frame(handoff.Vote{Refused: []handoff.Refusal{{Flow: flow4}}}),
-		"a socket in state 200":       frame(handoff.Held{Flows: []handoff.HeldFlow{{State: 200}}}),
-		"goes on past its last field": append(frame(handoff.Ack{}), 0),
-		"cut short":                   append(vote[:len(vote)-1:len(vote)-1], 0xff, 0xff, 0xff, 0xff, 7), // two billion refusals
+		"no body":                    frame(nil),
+		"no incarnation":             wire.AppendMessage(nil, handoff.Message{From: steering.Peer{Addr: alice.Addr}, To: bob, Body: handoff.Ack{}}),
+		"not a gateway's address":    wire.AppendMessage(nil, handoff.Message{From: alice, Body: handoff.Ack{}}),
+		"bucket 16 in a fleet of 16": frame(handoff.Recall{Claim: steering.Claim{Bucket: buckets}}),
+		"out of range":               frame(handoff.Admit{Floor: steering.MaxEpoch + 1}),
+		"a duration of -1 ns":        frame(handoff.Prepare{Waited: -1}),
+		"a count of -1":              frame(handoff.Receipt{Served: -1}),
+		"too many legs":              frame(handoff.Prepare{Conns: []handoff.Conn{{Legs: make([]steering.Flow, handoff.MaxLegs+1)}}}),
+		"an impossible age":          frame(handoff.Prepare{Openings: []steering.Opening{{Terms: steering.Terms{Sent: 1}}}}),
+		"a refusal without a reason": frame(handoff.Vote{Refused: []handoff.Refusal{{Flow: flow4}}}),
+		"a socket in state 200":      frame(handoff.Held{Flows: []handoff.HeldFlow{{State: 200}}}),
+		"not the fields":             append(frame(handoff.Ack{}), 0),
+		"that were expected":         append(vote[:len(vote)-8], 0xff, 0xff, 0xff, 0x7f, 0, 0, 0, 0), // two billion refusals
 	} {
 		if _, err := wire.ParseMessage(encoded, buckets); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error that says %q", err, want)

@@ -219,7 +219,7 @@ func (s *stream) write(ctx context.Context, conn net.Conn) {
 		s.mu.Unlock()
 		for _, p := range fresh {
 			prepare, _ := p.Body.(handoff.Prepare)
-			p.rest = AppendMessage(make([]byte, 0, 128+prepare.Size()+64*len(prepare.Conns)), p.Message)
+			p.rest = AppendMessage(make([]byte, 0, 256+prepare.Size()+80*len(prepare.Conns)), p.Message)
 			p.tag, p.size, tag = tag, uint32(len(p.rest)), tag+1
 		}
 		if frames = s.nextFrames(frames[:0], len(fresh)); len(frames) > 0 {

@@ -32,6 +32,9 @@ func (c *Coder) Reading() bool { return c.reading }
 // Written returns a Writer's buffer.
 func (c *Coder) Written() []byte { return c.buf }
 
+// Flawed reports whether a Reader has run out, or met what no Writer makes.
+func (c *Coder) Flawed() bool { return c.flawed }
+
 // End fails unless a Reader has found every field, and nothing more.
 func (c *Coder) End() error {
 	if c.flawed || len(c.buf) > 0 {
