@@ -90,4 +90,31 @@ func TestADrainThatGivesWayToABurstStillEndsInTime(t *testing.T) {
 	})
 }
 
-func (*swellingGateway) Known() []fleet.Gateway { return nil }
+func (g *swellingGateway) Known() []fleet.Gateway {
+	others, _ := g.Others(context.Background())
+	return others
+}
+
+func TestADrainOnNoticeGivesWayOnlyWithTimeToSpare(t *testing.T) {
+	for notice, givesWay := range map[time.Duration]bool{30 * time.Second: true, 3500 * time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &swellingGateway{begun: time.Now(), left: map[steering.Bucket]bool{}}
+			for b := range steering.Bucket(1500) {
+				g.left[b] = true
+			}
+			d := New(t.Context(), g, slog.New(slog.DiscardHandler))
+			time.Sleep(3 * time.Second) // until it knows the usual traffic
+			op, err := d.Drain(t.Context(), Request{By: "a test", Deadline: notice, GoingDown: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			gaveWay := false
+			for ; !op.finished(); time.Sleep(10 * time.Millisecond) {
+				gaveWay = gaveWay || slices.Contains(op.Progress().WaitingFor, inABurst)
+			}
+			if p := op.Progress(); op.Err() != nil || gaveWay != givesWay || p.Remaining > 0 || p.Elapsed > notice*2/3 {
+				t.Errorf("on %v of notice it gave way: %v; and ended with %v, at %+v", notice, gaveWay, op.Err(), p)
+			}
+		})
+	}
+}

@@ -35,15 +35,21 @@ func (all starts) moved(from, to time.Duration) (conns int) {
 }
 
 // play drains total connections on a clock of its own, one handoff each millisecond at most.
-func play(within time.Duration, total int, bursting func(at time.Duration) bool) (all starts) {
+func play(within time.Duration, total int, bursting func(at time.Duration) bool) starts {
+	return playAt(total, bursting, func(work int) *pace.Pace {
+		if within > 0 {
+			return pace.SpreadOver(epoch, within, work)
+		}
+		return pace.FlatOut(epoch, pace.DrainSlack, total)
+	})
+}
+
+func playAt(total int, bursting func(at time.Duration) bool, newPace func(work int) *pace.Pace) (all starts) {
 	var loads []steering.Load
 	for left := total; left > 0; left -= 60 {
 		loads = append(loads, steering.Load{Bucket: steering.Bucket(len(loads)), Conns: min(left, 60)})
 	}
-	plan, pacer := newPlan(placement.Spread(loads, targets, grain)), pace.FlatOut(epoch, pace.DrainSlack, total)
-	if within > 0 {
-		pacer = pace.SpreadOver(epoch, within, pace.Work(total, len(loads)))
-	}
+	plan, pacer := newPlan(placement.Spread(loads, targets, grain)), newPace(pace.Work(total, len(loads)))
 	for at := time.Duration(0); plan.remains(); at += time.Millisecond {
 		if b, rest, _ := choose(epoch.Add(at), plan, pacer, &credit{waived: true}, bursting(at)); rest == 0 {
 			all = append(all, start{at, b})
@@ -128,5 +134,28 @@ func TestASlowDrainOfFewConnectionsMovesSomeEarly(t *testing.T) {
 	}
 	if early := all.moved(0, 20*time.Second); early == 0 || early > conns/3 || all.last() < within/2 {
 		t.Errorf("%d moved in the first 20 s, and the last handoff started after %v", early, all.last())
+	}
+}
+
+func TestADrainOnNoticeBeginsAtOnceAndUsesTheTimeThatItCanSpare(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		notice, ends time.Duration
+		total        int
+	}{
+		{30 * s, 10 * s, 60_000},
+		{15 * s, 5 * s, 60_000},
+		{30 * s, 3 * s, 3000},
+		{5 * time.Minute, 10 * s, 60_000},
+		{2 * s, 0, 3000},
+	} {
+		onNotice := func(work int) *pace.Pace { return pace.OnNotice(epoch, c.notice, work) }
+		all := playAt(c.total, never, onNotice)
+		if all[0].at > s/10 || (all.last()-c.ends).Abs() > s/5 || c.ends > 0 && all.moved(0, c.ends/2) > c.total*55/100 {
+			t.Errorf("%+v: handoffs started from %v to %v, with %d moved at half time", c, all[0].at, all.last(), all.moved(0, c.ends/2))
+		}
+		if last := playAt(c.total, always, onNotice).last(); last > c.notice/2 {
+			t.Errorf("%+v: in an endless burst, the last started after %v", c, last)
+		}
 	}
 }
