@@ -118,3 +118,7 @@ func TestADrainOnNoticeGivesWayOnlyWithTimeToSpare(t *testing.T) {
 		})
 	}
 }
+
+func (*swellingGateway) Arrivals(context.Context, netip.Addr) (Arrivals, error) {
+	return Arrivals{}, nil
+}

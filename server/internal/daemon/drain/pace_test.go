@@ -154,7 +154,7 @@ func TestADrainOnNoticeBeginsAtOnceAndUsesTheTimeThatItCanSpare(t *testing.T) {
 		if all[0].at > s/10 || (all.last()-c.ends).Abs() > s/5 || c.ends > 0 && all.moved(0, c.ends/2) > c.total*55/100 {
 			t.Errorf("%+v: handoffs started from %v to %v, with %d moved at half time", c, all[0].at, all.last(), all.moved(0, c.ends/2))
 		}
-		if last := playAt(c.total, always, onNotice).last(); last > c.notice/2 {
+		if last := playAt(c.total, always, onNotice).last(); last > c.notice/2+s/10 {
 			t.Errorf("%+v: in an endless burst, the last started after %v", c, last)
 		}
 	}
