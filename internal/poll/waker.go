@@ -54,14 +54,17 @@ func growStack() {
 }
 
 func (p *Pool) work() {
-	growStack()
 	p.mu.Lock()
-	for p.spare = false; p.next < len(p.jobs); {
+	p.spare = false
+	for grown := false; p.next < len(p.jobs); grown = true {
 		j := p.jobs[p.next]
 		p.jobs[p.next] = nil
 		p.next++
 		p.keepSpare()
 		p.mu.Unlock()
+		if !grown { // most spares find nothing to do
+			growStack()
+		}
 		j.run()
 		p.mu.Lock()
 	}
