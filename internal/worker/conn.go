@@ -21,7 +21,6 @@ type Conn struct {
 	readTurn, writeTurn sync.Mutex
 
 	socket  *socket
-	state   []byte
 	resumed bool
 
 	// The small fields are together, since an idle connection has under 1 KiB.
@@ -45,10 +44,11 @@ type Conn struct {
 	withheld    int8 // by so many layers: see Withhold
 	resuming    int8 // likewise: see Resuming
 	stays       int32
+	waker       *poll.Waker // nil unless it is parked
 
+	state       []byte        // never changes
 	moving      chan struct{} // made when first asked for
 	greeting    chan struct{} // nil unless one of its stays is a layer's handshake: see StayForHandshake
-	waker       *poll.Waker   // nil unless it is parked
 	stayedAt    time.Duration // when its stays began, since epoch
 	heldUp      time.Duration // how long staying has kept a drain waiting
 	askedAt     time.Duration // when it last did, likewise since epoch; zero if never

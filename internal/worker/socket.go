@@ -50,68 +50,68 @@ const (
 // whoever holds mu may lend the socket, and knows that nothing is in progress.
 // Methods without a note to the contrary are called with mu held.
 type socket struct {
+	// All that a parked conn's Read and Write touch comes first. Between two messages it leaves the cache, and each line costs a miss.
+	mu          *sync.Mutex // ownMu, or for a leg its client's
+	ownMu       sync.Mutex
+	conn        *Conn // set while served
+	fd          int
+	unflushed   []byte
+	state       state // written under the listener's lock too, so either will do for reading
+	writeClosed bool
+	asked       bool          // its Yield awaits an answer
+	watched     bool          // by the listener's poller, for a parked conn
+	hasInput    bool          // perhaps
+	irregular   bool          // its stream has an end, an error or an urgent byte
+	broken      error         // why output was lost
+	resumedAt   time.Duration // since processStart; zero once the application has taken it up (abandon.go)
+	group       *group        // nil until it dials; written under the listener's lock too
+	unread      []byte
+	reading     readCall
+
 	listener *Listener
 	cookie   uint64
 	client   netip.AddrPort
 	service  unique.Handle[netip.AddrPort] // shared, since an idle connection has under 1 KiB
-	fd       int
-	file     *os.File // puts fd in the runtime's poller, once somebody has to wait
+	file     *os.File                      // puts fd in the runtime's poller, once somebody has to wait
 	raw      syscall.RawConn
 
 	place *list.Element // in the listener's queue, and under its lock
 
-	mu      *sync.Mutex // ownMu, or for a leg its client's
-	ownMu   sync.Mutex
-	group   *group // nil until it dials; written under the listener's lock too
 	in, out direction
 	vacated sync.Cond   // a waiter has left one of them, or the search or the delivery has changed
-	conn    *Conn       // set while served
 	timer   *time.Timer // ends with the state
 	search  *search     // for a home, once its listener is closed (home.go)
-	state   state       // written under the listener's lock too, so either will do for reading
 
 	fromHost bool // it is a leg that left from the host's own address, and is pinned for good
 
-	// What travels.
-	resumed     bool
-	writeClosed bool
-	touched     bool   // an application has had its descriptor
-	closed      bool   // an application is done with it
-	discarded   bool   // and has left input unread (linger.go)
-	warned      bool   // or has told the client that it will: see ExpectFarewell
-	ahead       bool   // the next Read would have waited for a Write that a move took over (backlog.go)
-	ownsSaved   bool   // no application has seen that buffer
-	saved       []byte // what Handoff was given
-	unread      []byte
-	unflushed   []byte
-	patience    time.Duration // zero unless a move has left unflushed (backlog.go)
-	ownLinger   *unix.Linger  // the application's SO_LINGER, while unflushed overrides it
+	// What travels, with unread, unflushed and writeClosed.
+	resumed   bool
+	touched   bool          // an application has had its descriptor
+	closed    bool          // an application is done with it
+	discarded bool          // and has left input unread (linger.go)
+	warned    bool          // or has told the client that it will: see ExpectFarewell
+	ahead     bool          // the next Read would have waited for a Write that a move took over (backlog.go)
+	ownsSaved bool          // no application has seen that buffer
+	saved     []byte        // what Handoff was given
+	patience  time.Duration // zero unless a move has left unflushed (backlog.go)
+	ownLinger *unix.Linger  // the application's SO_LINGER, while unflushed overrides it
 
 	// The latest handoff.
 	handoff   uint64
 	ticket    []byte
-	pinned    string        // why it does not move, until a while after its Close
-	resumedAt time.Duration // since processStart; zero once the application has taken it up (abandon.go)
+	pinned    string // why it does not move, until a while after its Close
 	epoch     uint32
 	adopted   bool  // it was another worker's before
-	asked     bool  // its Yield awaits an answer
 	unhurried bool  // and no drain waits for that
 	patient   bool  // or one does, and will say when the time is up
 	givenBack uint8 // see GiveBackIfSilent
-
-	// For parked conns.
-	watched   bool // by the listener's poller
-	hasInput  bool // perhaps
-	irregular bool // its stream has an end, an error or an urgent byte
 
 	// Input and output in progress.
 	flushing  bool // flushInBackground is running
 	lingering bool // linger is running
 	finSent   bool
-	reading   readCall
 	writing   []byte        // what is left of the current Write
 	flushedAt time.Duration // when the backlog began or last shrank, since processStart
-	broken    error         // why output was lost
 }
 
 // newSocket takes over fd, which is non-blocking. The socket begins as offered.
