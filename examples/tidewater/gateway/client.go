@@ -89,17 +89,21 @@ func (c *client) Close() error {
 
 // serve carries out requests, one after another.
 func (c *client) serve() error {
-	for {
+	for drained := false; ; {
 		if c.out.waitingReplies() >= maxReplies {
 			if err := c.out.flush(); err != nil || c.out.waitingReplies() > 0 {
 				return cmp.Or(err, relay.ErrWouldBlock)
 			}
 		}
 		if !c.in.hasLine() {
-			if err := c.in.fill(c.conn); err != nil {
+			if drained {
+				return relay.ErrWouldBlock // whatever has come since will have Ready called again
+			}
+			err := c.in.fill(c.conn)
+			if !c.in.hasLine() {
 				return err
 			}
-			c.synced = false
+			c.synced, drained = false, errors.Is(err, relay.ErrWouldBlock) // any other error will come again
 		}
 		before := c.in
 		if err := c.handle(c.in.next()); err != nil {

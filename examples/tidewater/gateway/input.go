@@ -41,8 +41,8 @@ func (in *input) next() []byte {
 	return line
 }
 
-// fill reads all that has come, up to a buffer's worth, and succeeds if a whole line
-// is then pending. TLS gives a record at a time, and to stop at the first line
+// fill reads all that has come, up to a buffer's worth, and returns what stopped it. Whole lines may be
+// pending all the same. TLS gives a record at a time, and to stop at the first line
 // would allow a publisher only one PUB for each round trip to the backbone.
 func (in *input) fill(r io.Reader) (err error) {
 	for err == nil && len(in.pending()) < maxLine {
@@ -50,9 +50,6 @@ func (in *input) fill(r io.Reader) (err error) {
 		var n int
 		n, err = r.Read(in.buf[len(in.buf):cap(in.buf)])
 		in.buf = in.buf[:len(in.buf)+n]
-	}
-	if in.hasLine() {
-		return nil // an error will come again
 	}
 	return cmp.Or(err, errTooLong)
 }

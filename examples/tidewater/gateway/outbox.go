@@ -35,6 +35,13 @@ func (o *outbox) reply(format string, args ...any) {
 	o.replyAfter(func() {}, format, args...)
 }
 
+// replyLine is reply for a line that is ready.
+func (o *outbox) replyLine(line []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.replies = append(o.replies, line...)
+}
+
 // replyAfter makes a change and queues a line, with nothing written in between.
 func (o *outbox) replyAfter(change func(), format string, args ...any) {
 	o.mu.Lock()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"slices"
 )
 
 const maxName = 64
@@ -12,6 +13,8 @@ var (
 	errBadName   = errors.New("bad name")
 	errNoPayload = errors.New("missing payload")
 )
+
+var verbs = []string{"PING", "PUB", "SUB", "UNSUB", "LOGIN"}
 
 // A request is "VERB name", and for PUB a payload after that.
 type request struct {
@@ -23,20 +26,19 @@ type request struct {
 func parse(line []byte) (request, error) {
 	verb, name, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
 	var payload []byte
-	switch string(verb) {
-	case "LOGIN", "SUB", "UNSUB", "PING":
-	case "PUB":
+	known := slices.IndexFunc(verbs, func(v string) bool { return v == string(verb) })
+	if known < 0 {
+		return request{}, errUnknown
+	} else if verbs[known] == "PUB" {
 		var found bool
 		if name, payload, found = bytes.Cut(name, []byte(" ")); !found {
 			return request{}, errNoPayload
 		}
-	default:
-		return request{}, errUnknown
 	}
 	if len(name) == 0 || len(name) > maxName || bytes.ContainsFunc(name, notInNames) {
 		return request{}, errBadName
 	}
-	return request{string(verb), string(name), payload}, nil
+	return request{verbs[known], string(name), payload}, nil
 }
 
 func notInNames(r rune) bool {

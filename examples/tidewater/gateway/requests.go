@@ -3,7 +3,10 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/tidewater/relay"
@@ -31,7 +34,7 @@ func (c *client) handle(line []byte) error {
 	case c.session == "":
 		c.out.reply("ERR login first\n")
 	case req.verb == "PING":
-		c.out.reply("PONG %s %s %s %d %08x\n", req.name, c.server.name, c.session, c.in.count, c.in.crc)
+		c.pong(req.name)
 	case req.verb == "SUB":
 		return c.subscribe(req.name)
 	case req.verb == "UNSUB":
@@ -40,6 +43,17 @@ func (c *client) handle(line []byte) error {
 		return c.publish(req)
 	}
 	return nil
+}
+
+// pong answers the commonest request, for which package fmt would cost as much as the rest.
+func (c *client) pong(token string) {
+	line := make([]byte, 0, 256)
+	for _, word := range [...]string{"PONG", token, c.server.name, c.session} {
+		line = append(append(line, word...), ' ')
+	}
+	line = append(strconv.AppendUint(line, c.in.count, 10), ' ')
+	line = hex.AppendEncode(line, binary.BigEndian.AppendUint32(make([]byte, 0, 4), c.in.crc))
+	c.out.replyLine(append(line, '\n'))
 }
 
 // requestID names the request just read. It is the same on every gateway,
