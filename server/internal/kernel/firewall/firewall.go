@@ -39,7 +39,9 @@ func addRules(c *nftables.Conn, table *nftables.Table, steered []netip.Prefix) e
 	for _, prefix := range steered {
 		c.AddRule(&nftables.Rule{Table: table, Chain: in, Exprs: notrack(destination, prefix)})
 		c.AddRule(&nftables.Rule{Table: table, Chain: out, Exprs: notrack(source, prefix)})
-		c.AddRule(&nftables.Rule{Table: table, Chain: out, Exprs: notrack(destination, prefix)}) // the forged ones
+	}
+	for _, prefix := range steered { // for the forged segments, which are few
+		c.AddRule(&nftables.Rule{Table: table, Chain: out, Exprs: notrack(destination, prefix)})
 	}
 	if err := c.Flush(); err != nil {
 		return fmt.Errorf("exempt the VIPs from connection tracking (it needs the modules nf_tables and nft_ct): %w", err)
@@ -74,6 +76,7 @@ const (
 	destination = 1
 )
 
+// notrack's verdict spares a packet the rest of this chain. Other chains still see it.
 func notrack(which uint32, prefix netip.Prefix) []expr.Any {
 	family, first := byte(unix.NFPROTO_IPV4), uint32(12)
 	if prefix.Addr().Is6() {
@@ -88,7 +91,7 @@ func notrack(which uint32, prefix netip.Prefix) []expr.Any {
 	if !prefix.IsSingleIP() {
 		rule = append(rule, &expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: size, Mask: maskOf(prefix), Xor: make([]byte, size)})
 	}
-	return append(rule, &expr.Cmp{Register: 1, Data: prefix.Addr().AsSlice()}, &expr.Notrack{})
+	return append(rule, &expr.Cmp{Register: 1, Data: prefix.Addr().AsSlice()}, &expr.Notrack{}, &expr.Verdict{Kind: expr.VerdictAccept})
 }
 
 func maskOf(prefix netip.Prefix) []byte {
