@@ -146,7 +146,10 @@ func (g *Gate) Attach() error {
 	if err := g.attach("egress", g.objects.GateEgress, g.settings.Link, ebpf.AttachTCXEgress); err != nil {
 		return err
 	}
-	return g.attach("ingress", g.objects.GateIngress, g.settings.Link, ebpf.AttachTCXIngress)
+	if err := g.attach("ingress", g.objects.GateIngress, g.settings.Link, ebpf.AttachTCXIngress); err != nil {
+		return err
+	}
+	return g.inheritWaiters()
 }
 
 // Incarnation identifies the pinned maps, and is never zero. It is the same

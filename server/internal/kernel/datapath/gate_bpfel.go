@@ -82,7 +82,7 @@ const (
 	gateMapUndecided      = "undecided"
 	gateMapUnnoted        = "unnoted"
 	gateMapUrgentBytes    = "urgent_bytes"
-	gateMapWaiters        = "waiters"
+	gateMapWaiting        = "waiting"
 	gateMapWatchedPorts   = "watched_ports"
 	gateMapWitnesses      = "witnesses"
 	gateProgGateEgress    = "gate_egress"
@@ -213,7 +213,7 @@ type gateMapSpecs struct {
 	Undecided     *ebpf.MapSpec `ebpf:"undecided"`
 	Unnoted       *ebpf.MapSpec `ebpf:"unnoted"`
 	UrgentBytes   *ebpf.MapSpec `ebpf:"urgent_bytes"`
-	Waiters       *ebpf.MapSpec `ebpf:"waiters"`
+	Waiting       *ebpf.MapSpec `ebpf:"waiting"`
 	WatchedPorts  *ebpf.MapSpec `ebpf:"watched_ports"`
 	Witnesses     *ebpf.MapSpec `ebpf:"witnesses"`
 }
@@ -312,7 +312,7 @@ type gateMaps struct {
 	Undecided     *ebpf.Map `ebpf:"undecided"`
 	Unnoted       *ebpf.Map `ebpf:"unnoted"`
 	UrgentBytes   *ebpf.Map `ebpf:"urgent_bytes"`
-	Waiters       *ebpf.Map `ebpf:"waiters"`
+	Waiting       *ebpf.Map `ebpf:"waiting"`
 	WatchedPorts  *ebpf.Map `ebpf:"watched_ports"`
 	Witnesses     *ebpf.Map `ebpf:"witnesses"`
 }
@@ -385,7 +385,7 @@ func (m *gateMaps) Close() error {
 		m.Undecided,
 		m.Unnoted,
 		m.UrgentBytes,
-		m.Waiters,
+		m.Waiting,
 		m.WatchedPorts,
 		m.Witnesses,
 	)

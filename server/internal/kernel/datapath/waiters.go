@@ -13,9 +13,12 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
+// A waiter is struct waiter in bpf/failover/waiters.h.
+type waiter struct{ Ack, Holder uint32 }
+
 // Waiters returns the clients whose packets the gate has copied to a holder. See bpf/failover/waiters.h.
 func (g *Gate) Waiters() (all []failover.Waiter, err error) {
-	err = forEach(g.objects.Waiters, func(key steering.FlowKey, w struct{ Ack, Holder uint32 }) {
+	err = forEachInTrie(g.objects.Waiting, func(key steering.FlowKey, w waiter) {
 		flow := key.Flow()
 		route := g.Bucket(g.layout.Bucket(flow))
 		straggles := g.objects.Flows.Lookup(keyOf(key), new(uint64)) == nil
@@ -34,8 +37,7 @@ func (g *Gate) Reset(r failover.Resets) error {
 		return fmt.Errorf("pace resets: %w", err)
 	}
 	for i, w := range slices.Concat(r.Send, r.Forget) {
-		key := w.Flow.Key()
-		err := deleteIfPresent(g.objects.Waiters, &key)
+		err := deleteIfPresent(g.objects.Waiting, keyOf(w.Flow.Key()))
 		if err == nil && i < len(r.Send) {
 			err = g.objects.KeptResets.Update(nil, keptResetFor(w), ebpf.UpdateExist)
 		}

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/cilium/ebpf"
+
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -103,5 +105,21 @@ func TestAWaiterWhoseConnectionHasEndedIsNotReset(t *testing.T) {
 	})
 	if wasReset(heard(), flow4) {
 		t.Error("it was reset")
+	}
+}
+
+func TestTheLastReleasesWaitersAreTakenOver(t *testing.T) {
+	g := detachedGate(t)
+	old, err := ebpf.NewMapWithOptions(&ebpf.MapSpec{Name: "waiters", Type: ebpf.Hash, KeySize: 40, ValueSize: 8, MaxEntries: 1 << 17, Pinning: ebpf.PinByName}, ebpf.MapOptions{PinPath: g.dir})
+	must(t, err)
+	defer old.Close()
+	must(t, old.Put(flow4.Key(), waiter{Ack: 7, Holder: 1}))
+	must(t, g.inheritWaiters())
+	waiters, err := g.Waiters()
+	if must(t, err); len(waiters) != 1 || waiters[0].Flow != flow4 || waiters[0].Ack != 7 {
+		t.Errorf("the waiters are %+v", waiters)
+	}
+	if old.Lookup(flow4.Key(), new(waiter)) == nil {
+		t.Error("the next agent would take it over again")
 	}
 }

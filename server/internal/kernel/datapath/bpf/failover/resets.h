@@ -14,7 +14,7 @@
 
 struct {
 	__uint(type, BPF_MAP_TYPE_QUEUE);
-	__uint(max_entries, 1 << 16); // a whole gateway's clients: see waiters.h
+	__uint(max_entries, 1 << 16); // what the agent can add between two heartbeats: see waiters.h
 	__type(value, struct kept_probe);
 } kept_resets SEC(".maps");
 

@@ -11,14 +11,8 @@ struct waiter {
 	__u32 holder;
 };
 
-// The agent empties this. A client that finds no room is reset when it next sends.
-struct {
-	__uint(type, BPF_MAP_TYPE_HASH);
-	__uint(map_flags, BPF_F_NO_PREALLOC);
-	__uint(max_entries, 1 << 17);
-	__type(key, struct flow);
-	__type(value, struct waiter);
-} waiters SEC(".maps");
+// The agent empties this. It has room for all of the largest gateway's clients. One that finds none is reset when it next sends.
+TRIE(struct flow, struct waiter, 1 << 20) waiting SEC(".maps");
 
 // One word: whether the waiters are reset only in their turns.
 struct {
@@ -36,21 +30,21 @@ INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 t
 	__u32 state = socket_state(skb, flow, type);
 	if ((state != BPF_TCP_CLOSE && state != BPF_TCP_LISTEN) || has_just_closed(flow))
 		return;
-	struct waiter now = {bpf_ntohl(in->ack), route_peer(route)}, *noted = bpf_map_lookup_elem(&waiters, flow);
+	struct waiter now = {bpf_ntohl(in->ack), route_peer(route)}, *noted = trie_find(&waiting, *flow);
 	if (noted)
 		*noted = now;
 	else
-		bpf_map_update_elem(&waiters, flow, &now, BPF_NOEXIST);
+		trie_put(&waiting, *flow, &now);
 }
 
 INLINE void forget_waiter(const struct flow *flow)
 {
-	if (bpf_map_lookup_elem(&waiters, flow)) // which takes no lock
-		bpf_map_delete_elem(&waiters, flow);
+	if (trie_find(&waiting, *flow)) // which takes no lock
+		trie_delete(&waiting, *flow);
 }
 
 INLINE bool awaits_its_turn(const struct flow *flow)
 {
 	__u32 only = 0, *paced = bpf_map_lookup_elem(&resets_paced, &only);
-	return paced && *paced && bpf_map_lookup_elem(&waiters, flow);
+	return paced && *paced && trie_find(&waiting, *flow);
 }
