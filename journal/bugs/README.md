@@ -420,6 +420,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [X47: a client of HTTP/1.0 could not reach a backend over TLS](X47-alpn-for-http-10.md)
 - [A cut from the log made fast readers slow](a-cut-made-fast-readers-slow.md)
 - [Two plain uses of the proxy that unreleased fixes had broken](a-dismissed-probe-and-a-dropped-keep-alive.md)
+- [A large drain swamped the message router](a-drain-swamps-the-router.md)
 - [What a failed drain says, and when](a-failed-drain.md)
 - [A test moved clients to a proxy that was not yet serving](a-move-to-a-proxy-that-was-not-yet-serving.md)
 - [A worker's pause could count against a handshake](a-pause-between-two-looks.md)

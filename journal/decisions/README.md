@@ -20,6 +20,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A stream could be admitted before the vote](a-stream-is-admitted-before-the-vote.md)
 - [Balancing](balancing.md)
 - [The bench's workload](bench-workload.md)
+- [Buckets and tables for a million](buckets-for-a-million.md)
 - [A gateway has buckets only while it can serve every port](buckets-only-while-it-can-serve.md)
 - [Crash points, chaos and planted bugs](chaos.md)
 - [Chaos: a stray reset, narrower excuses, and a missing fence](chaos-excuses.md)
