@@ -32,7 +32,8 @@ Its saved state is unchanged, byte for byte. The backend's name in it is now ign
 ## Checking
 
 - **A backend must keep the check's connection for 100 ms.** That one rule finds a full broker, a published Docker port with nothing behind it, and TLS 1.3's late alert. A longer stay would hold a worker of each synchronous server for every edge process.
-- **A pair that the backend ends without a word only brings the next check forward.** Counting it as a failed dial was the first idea. But many servers close silently on garbage, so one client could then move all of a backend's sticky clients, or send everybody to the backup.
+- **A pair that the backend ends without a word brings the next check forward.** Counting it as a failed dial was the first idea. But many servers close silently on garbage, so one client could then move all of a backend's sticky clients, or send everybody to the backup.
+- **Such a backend also gets no more than its share for 10 s.** One that closes only after it has read something passes every check but an HTTP one, and with no pairs it was given 58 of 60 new clients. It now gets 20. A client that provokes this gains nothing: it makes the policy a round robin.
 - **There are two ways to be down.** A backend that closes or answers 503 has been reached, so its gateway is not blamed, and lends no buckets. Otherwise a server that closes on the `LOCAL` header would have stopped every drain after the upgrade.
 - **The first check decides.** Racing a name's addresses, as RFC 8305 does, would open two legs for one client. Preferring whichever passed first would break stickiness at each restart.
 

@@ -2,6 +2,7 @@
 package balance
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net/netip"
@@ -42,6 +43,8 @@ type Option struct {
 	Addr   netip.AddrPort
 	Weight int
 	Pairs  int64
+	// Suspect says that it may have few pairs only because it turns clients away. LeastConnections then gives it no more than its share.
+	Suspect bool
 
 	credit   int    // of RoundRobin
 	lastTurn uint64 // of LeastConnections
@@ -63,16 +66,22 @@ func (b *Balancer) Choose(client netip.Addr, options []*Option) int {
 	case b.Policy == RoundRobin:
 		return inTurn(options)
 	}
-	best := withFewest(options)
+	best := b.withFewest(options)
 	b.turns++
 	options[best].lastTurn = b.turns
 	return best
 }
 
-func withFewest(options []*Option) (best int) {
+func (b *Balancer) withFewest(options []*Option) (best int) {
+	total := 0
+	for _, o := range options {
+		total += o.Weight
+	}
+	mustWait := func(o *Option) bool { return o.Suspect && (b.turns+1-o.lastTurn)*uint64(o.Weight) < uint64(total) }
 	for i, o := range options {
-		b := options[best]
-		if more := (o.Pairs+1)*int64(b.Weight) - (b.Pairs+1)*int64(o.Weight); more < 0 || more == 0 && o.lastTurn < b.lastTurn {
+		other := options[best]
+		more := cmp.Or(cmp.Compare((o.Pairs+1)*int64(other.Weight), (other.Pairs+1)*int64(o.Weight)), cmp.Compare(o.lastTurn, other.lastTurn))
+		if waits := mustWait(o); waits != mustWait(other) && !waits || waits == mustWait(other) && more < 0 {
 			best = i
 		}
 	}

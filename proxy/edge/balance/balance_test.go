@@ -58,6 +58,22 @@ func TestBackendsWithEquallyFewTakeTurns(t *testing.T) {
 	}
 }
 
+func TestASuspectThatKeepsNoPairGetsOnlyItsShare(t *testing.T) {
+	var b Balancer
+	options, got := weighing(1, 1, 2), 0
+	options[0].Suspect = true
+	for i := range 400 {
+		if chosen := b.Choose(client(i), options); chosen == 0 {
+			got++
+		} else {
+			options[chosen].Pairs++
+		}
+	}
+	if got != 100 {
+		t.Error("it was given", got)
+	}
+}
+
 func TestOnlyALostBackendsClientsChangeWhateverTheOrder(t *testing.T) {
 	all := weighing(1, 3, 1, 2)
 	rest := []*Option{all[3], all[0], all[1]}

@@ -49,13 +49,14 @@ type Member struct {
 	leave     context.CancelFunc // ends its checks
 
 	// Under the pool's lock.
-	option     balance.Option
-	hasTwins   bool // its name has addresses in both IP families
-	verdict    health.Verdict
-	checked    bool
-	noWorse    context.Context // ends when the verdict gets worse
-	worsen     context.CancelFunc
-	avoidUntil time.Time
+	option       balance.Option
+	hasTwins     bool // its name has addresses in both IP families
+	verdict      health.Verdict
+	checked      bool
+	noWorse      context.Context // ends when the verdict gets worse
+	worsen       context.CancelFunc
+	avoidUntil   time.Time
+	suspectUntil time.Time
 }
 
 // Start returns a pool that has tried once to look up each new name. It keeps what the last, if any, knew of addresses and health.

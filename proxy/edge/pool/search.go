@@ -78,7 +78,7 @@ func (s *Search) choose() *Member {
 		if rank < bestRank {
 			bestRank, p.best, p.options = rank, p.best[:0], p.options[:0]
 		}
-		m.option.Pairs = m.Pairs()
+		m.option.Pairs, m.option.Suspect = m.Pairs(), now.Before(m.suspectUntil)
 		p.best, p.options = append(p.best, m), append(p.options, &m.option)
 	}
 	if len(p.best) == 0 {

@@ -14,6 +14,9 @@ import (
 	"github.com/tidewater/relay/proxy/internal/reach"
 )
 
+// suspicion is how long a backend gets no more than its share, after it has turned a client away.
+const suspicion = 10 * time.Second
+
 var errNoAddress = errors.New("no backend has an address")
 
 // followMembers starts the checks of the new members, and ends those of the ones that are left out.
@@ -66,6 +69,12 @@ func (m *Member) keepChecking(ctx context.Context) {
 // Suspect reports that the backend has ended a new pair without a word. That counts as one failed check, and brings the next forward,
 // once in an interval. It cannot count for more, since a client may have provoked it.
 func (m *Member) Suspect() {
+	if m.pool == nil { // the pair has moved here, so it is not new
+		return
+	}
+	m.pool.mu.Lock()
+	m.suspectUntil = time.Now().Add(suspicion)
+	m.pool.mu.Unlock()
 	select {
 	case m.suspected <- struct{}{}:
 	default:
