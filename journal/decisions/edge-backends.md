@@ -49,11 +49,23 @@ Keepalives stop while TCP has data to repeat, and that lasts 15 minutes.
 
 A side has vanished if it has ignored three tries and said nothing for 140 s. A gateway that is cut off must lose nothing, so the look heeds the bit by which the gate suspends the kernel's own timeouts.
 The bit by which an agent does so is not heeded, since that stays on a socket that moved while it was unanswered.
+A gateway with a grace period of 5 minutes was cut off for 175 s, with streams under way in both directions, and lost none of its 20 pairs.
 
 ## Retiring
 
 `retire: 10/s` is a key, and not a command, so a process that restarts or gets pairs in a drain goes on with it. The rate is each process's. A rate for the fleet would need the store, which workers do not reach.
 The pairs are reset: a FIN would pass off a stream that was cut as whole.
+
+Two processes at `20/s` sent 200 clients away in 11.7 s, and at most 21 in a second, while both gateways were drained in turn.
+
+## What a pair pays
+
+A pair is 112 bytes, as it was. These are the edge's CPU times on one core, over loopback with no agent and 100 clients, in four runs of each build, alternately, on a busy machine. The new build has [the limits](edge-limits.md) too, unused.
+
+| | before | after |
+|---|---|---|
+| 100 bytes there and back, µs | 18.4-19.9 | 18.3-19.5 |
+| a connection with one such message, µs | 137-172 | 129-175 |
 
 ## `--check` is stricter than a start
 
