@@ -43,11 +43,14 @@ const (
 	dialTimeout, redialPause = 3 * time.Second, 50 * time.Millisecond
 )
 
-var errSilent = fmt.Errorf("it has not answered for %v", maxSilence)
+var (
+	errSilent = fmt.Errorf("it has not answered for %v", maxSilence)
+	errBroken = errors.New("the stream broke")
+)
 
 // A Sender is told what becomes of its messages. It is called concurrently, and never from within Send.
 type Sender interface {
-	// Finished is called once for each message. One that has failed may have arrived all the same.
+	// Finished is called once for each message. One that has failed may have arrived all the same, and any may arrive twice.
 	Finished(handoff.Message, error)
 	// WatchLink returns a function to call at each look. That reports whether the peer is waiting for a slow link.
 	WatchLink(netip.Addr) (isSlow func() bool)
@@ -130,6 +133,7 @@ type parcel struct {
 	handoff.Message
 	tag, size uint32
 	rest      []byte
+	repeated  bool
 }
 
 func (all *Streams) streamLocked(to netip.Addr) *stream {
@@ -157,24 +161,33 @@ func (s *stream) run() {
 		fail(err)
 	}
 	parts.Wait()
-	s.failAll(context.Cause(ctx), conn == nil)
+	if s.failAll(context.Cause(ctx)); conn == nil {
+		time.Sleep(redialPause)
+	}
+	s.retire()
 }
 
-// failAll keeps a stream that never opened for a moment. What is sent meanwhile gets a new one.
-func (s *stream) failAll(why error, pause bool) {
+// failAll gives each message a second stream if its first broke. That may have been dead since its peer last booted.
+func (s *stream) failAll(why error) {
+	var lost []*parcel
 	s.mu.Lock()
-	lost := s.unfinishedLocked()
-	if s.waiting, s.inPieces, s.written = nil, nil, nil; !pause {
-		delete(s.open, s.to)
+	unfinished := s.unfinishedLocked()
+	s.waiting, s.inPieces, s.written = nil, nil, nil
+	for _, p := range unfinished {
+		if errors.Is(why, errBroken) && !p.repeated {
+			p.repeated, s.waiting = true, append(s.waiting, p)
+		} else {
+			lost = append(lost, p)
+		}
 	}
 	s.mu.Unlock()
 	for _, p := range lost {
 		s.sender.Finished(p.Message, why)
 	}
-	if !pause {
-		return
-	}
-	time.Sleep(redialPause)
+}
+
+// retire passes what is waiting to a new stream.
+func (s *stream) retire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.open, s.to); len(s.waiting) > 0 {
@@ -274,7 +287,7 @@ func (s *stream) readAnswers(conn io.Reader) error {
 			_, err = io.ReadFull(conn, text)
 		}
 		if err != nil {
-			return fmt.Errorf("the stream broke: %w", err)
+			return fmt.Errorf("%w: %w", errBroken, err)
 		}
 		var refusal error
 		if len(text) > 0 {

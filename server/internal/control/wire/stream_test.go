@@ -36,6 +36,7 @@ type pair struct {
 	listener *bufconn.Listener
 	dials    atomic.Int32
 	down     atomic.Bool
+	resets   atomic.Int32 // so many large writes break their connections
 	slow     atomic.Bool
 
 	arrived  chan handoff.Message // bob reads no more until the last is taken
@@ -46,6 +47,18 @@ type pair struct {
 func (p *pair) Finished(m handoff.Message, err error) { p.finished <- outcome{m.ID, err} }
 func (p *pair) WatchLink(netip.Addr) func() bool      { return p.slow.Load }
 func (p *pair) Sending(handoff.ID)                    { p.sending.Add(1) }
+
+type resettable struct {
+	net.Conn
+	resets *atomic.Int32
+}
+
+func (c resettable) Write(p []byte) (int, error) {
+	if len(p) > 8<<10 && c.resets.Add(-1) >= 0 {
+		c.Close()
+	}
+	return c.Conn.Write(p)
+}
 
 const unwelcome handoff.ID = 666
 
@@ -83,7 +96,8 @@ func newPair(t testing.TB, ids [2]*pki.Identity) *pair {
 		if p.dials.Add(1); p.down.Load() {
 			return nil, syscall.ECONNREFUSED
 		}
-		return p.listener.DialContext(ctx)
+		conn, err := p.listener.DialContext(ctx)
+		return resettable{conn, &p.resets}, err
 	}, p)
 	t.Cleanup(func() { p.Close(); server.Stop() })
 	return p
@@ -219,6 +233,28 @@ func TestAPeerThatIsAwayIsNotDialledForEachMessage(t *testing.T) {
 		p.send(500, handoff.Query{})
 		<-p.arrived
 		p.expect(t, 500, "")
+	})
+}
+
+// A host that has lost its power closes nothing, so only the next message finds that it has booted since.
+func TestAMessageOutlivesOneBrokenStream(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		p.send(1, handoff.Ack{})
+		<-p.arrived
+		p.expect(t, 1, "")
+		p.resets.Store(1)
+		p.send(2, prepareOf(1, 1<<20))
+		select {
+		case <-p.arrived:
+			p.expect(t, 2, "")
+		case got := <-p.finished:
+			t.Fatalf("it failed: %v", got.err)
+		}
+		p.resets.Store(100)
+		p.send(3, prepareOf(1, 1<<20))
+		if p.expect(t, 3, "broke"); p.dials.Load() != 3 {
+			t.Errorf("it dialled %d times", p.dials.Load())
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"net/netip"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/status"
@@ -72,9 +73,11 @@ func (s *sender) WatchLink(to netip.Addr) func() bool { return s.outgoing.watchL
 func (s *sender) Sending(id handoff.ID) { s.mail.post(handoff.Sending{Handoff: id}) }
 
 func (s *server) inbox() wire.Inbox {
+	var last atomic.Value // a peer repeats what is refused, perhaps for each of thousands of buckets
 	return wire.Inbox{Buckets: s.layout.Buckets, Receive: s.receive, Refused: func(id handoff.ID, err error) {
-		s.counters.add(refusedMessages, 1)
-		s.log.Warn("refused a message", "handoff", logID(id), "error", err)
+		if s.counters.add(refusedMessages, 1); last.Swap(err.Error()) != err.Error() {
+			s.log.Warn("refused a message", "handoff", logID(id), "error", err)
+		}
 	}}
 }
 
