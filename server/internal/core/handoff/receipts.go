@@ -105,6 +105,9 @@ func (n *Node) countEnded(w *worker, socket SocketID) *delivery {
 func (n *Node) tendDeliveries() {
 	n.arrived = slices.DeleteFunc(n.arrived, func(d *delivery) bool { return d.sent && n.now > d.at+takeUpTime })
 	for _, d := range n.arrived {
+		if d.sent {
+			continue
+		}
 		if n.unsettled[d.id] > 0 { // a poll must not overtake the verdicts
 			continue
 		}
