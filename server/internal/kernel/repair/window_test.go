@@ -30,3 +30,25 @@ func TestAWindowThatOpensFullyAfterAMoveIsUsed(t *testing.T) {
 		})
 	}
 }
+
+// A socket with nothing queued is primed with the peer's present window, if that has room for two segments.
+func TestAPeersWindowAtAMoveLimitsNoLaterSegment(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		c := f.dial(func(e *end) { e.set(unix.SOL_TCP, unix.TCP_WINDOW_CLAMP, 20_000) })
+		c.exchange(200_000)
+		for _, halfSegments := range []uint32{1, 3, 4, 5, 12} {
+			c.exchange(100)
+			c.eventually("an ACK", func() bool { return c.server.unacknowledged() == 0 })
+			size, z := c.server.info().Snd_mss, c.dump()
+			open := z.snap.Send.Window
+			z.snap.Send.Window, z.snap.Send.MaxWindow = halfSegments*z.snap.Negotiated.Mss/2, open
+			z.snap.Path.CongestionWindow = 0 // as if it had been idle
+			z.commit()
+			c.expect("the segment size", c.server.info().Snd_mss, size)
+			c.transfer(c.server, c.client, 100)
+			c.eventually("an ACK", func() bool { return c.server.unacknowledged() == 0 })
+			c.expectNear("the send window", c.server.info().Snd_wnd, open)
+		}
+		c.finish()
+	})
+}
