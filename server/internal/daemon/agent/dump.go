@@ -84,13 +84,13 @@ func newDumping(sockets []*socket) *dumping {
 	return &dumping{sockets: sockets, results: slices.Repeat([]handoff.Result{{Failed: errLocked}}, len(sockets))}
 }
 
-func (d *dumping) run(ls *lanes, dump func(i int) handoff.Result) {
+func (d *dumping) run(p *pool, dump func(i int) handoff.Result) {
 	order, users := make([]int, len(d.sockets)), make([]uint32, len(d.sockets))
 	for i, s := range d.sockets {
 		order[i], users[i] = i, s.user
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(users[a], users[b]) })
-	forEach[handoff.Dump](ls, len(order), func(at int) uint32 { return users[order[at]] }, func(at int) { d.one(order[at], dump) })
+	forEach[handoff.Dump](p, len(order), func(at int) uint32 { return users[order[at]] }, func(at int) { d.one(order[at], dump) })
 }
 
 // one begins nothing after the end, when the socket may be running again.

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
-// The actions on sockets. Those with work for the kernel run in lanes,
+// The actions on sockets. Those with work for the kernel run in the pool,
 // and the Node sends no other for the same sockets until they have answered.
 
 func (l *loop) yield(a handoff.Yield) {

@@ -42,7 +42,7 @@ type loop struct {
 	member     *failover.Member
 	queued     []handoff.Event // answers to the actions being performed
 	failure    error
-	background lanes // for actions that answer through the mailbox
+	background pool // for actions that answer through the mailbox
 
 	workers     map[handoff.WorkerID]*worker
 	portOwners  map[uint16]uint32        // by user ID

@@ -28,7 +28,7 @@ type caller struct {
 	calls    sharedCalls
 }
 
-func (s *caller) send(m handoff.Message, background *lanes) {
+func (s *caller) send(m handoff.Message, background *pool) {
 	if !isSmall(m.Body) {
 		background.Go(func() { s.deliverAlone(m) })
 	} else if c, isNew := s.calls.add(m); isNew {

@@ -7,34 +7,34 @@ import (
 	"testing/synctest"
 )
 
-func TestALaneThatIsHeldUpKeepsNoOtherJobWaiting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // which fails if a lane outlasts the stop
-		var ls lanes
+func TestAJobThatIsHeldUpKeepsNoOtherJobWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // which fails if a goroutine outlasts the stop
+		var p pool
 		held, done := make(chan struct{}), false
-		for range 2 * maxIdleLanes {
-			ls.Go(func() { <-held })
+		for range 2 * maxIdle {
+			p.Go(func() { <-held })
 		}
-		ls.Go(func() { done = true })
+		p.Go(func() { done = true })
 		if synctest.Wait(); !done {
 			t.Error("a job waits")
 		}
 		close(held)
-		if synctest.Wait(); len(ls.idle) != maxIdleLanes {
-			t.Errorf("%d lanes are idle", len(ls.idle))
+		if synctest.Wait(); len(p.idle) != maxIdle {
+			t.Errorf("%d goroutines are idle", len(p.idle))
 		}
-		ls.stop()
+		p.stop()
 	})
 }
 
-func TestLanesShareSocketsEvenlyAndKeepUsersApart(t *testing.T) {
+func TestAPoolSharesSocketsEvenlyAndKeepsUsersApart(t *testing.T) {
 	for _, c := range []struct {
 		sockets, firstUsers int
 		want                []int
 	}{{0, 0, nil}, {32, 32, []int{32}}, {33, 33, []int{17, 33}}, {70, 5, []int{5, 29, 53, 70}}} {
-		var ls lanes
+		var p pool
 		var mu sync.Mutex
 		var ends []int
-		ls.share(c.sockets, func(i int) uint32 { return uint32(min(i/c.firstUsers, 1)) }, func(_, to int) {
+		p.share(c.sockets, func(i int) uint32 { return uint32(min(i/c.firstUsers, 1)) }, func(_, to int) {
 			mu.Lock()
 			defer mu.Unlock()
 			ends = append(ends, to)
@@ -42,7 +42,7 @@ func TestLanesShareSocketsEvenlyAndKeepUsersApart(t *testing.T) {
 		if slices.Sort(ends); !slices.Equal(ends, c.want) {
 			t.Errorf("the runs of %+v end at %v", c, ends)
 		}
-		ls.stop()
+		p.stop()
 	}
 }
 
@@ -50,7 +50,7 @@ func TestOneUsersSocketHoldsUpNoOthers(*testing.T) {
 	users := []uint32{1, 1, 2, 2, 3}
 	var others sync.WaitGroup
 	others.Add(3)
-	new(lanes).share(len(users), func(i int) uint32 { return users[i] }, func(from, to int) {
+	new(pool).share(len(users), func(i int) uint32 { return users[i] }, func(from, to int) {
 		for _, user := range users[from:to] {
 			if user == 1 {
 				others.Wait()
