@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -46,7 +45,6 @@ func TestAFrontStaysForOneAddressThoughItsDatagramsAreDropped(t *testing.T) {
 // router2 knows only front1, and no packet of front1's goes through it.
 func TestALeavingFrontStaysForARouterThatItDoesNotUse(t *testing.T) {
 	s := &site{Rig: rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2, Routers: 2}), t: t}
-	bug := testkit.KnownBug(t, "V32")
 	status := s.MustStatus()
 	s.Connect(32)
 	routesBy := func(front string) bool {
@@ -58,8 +56,22 @@ func TestALeavingFrontStaysForARouterThatItDoesNotUse(t *testing.T) {
 	s.Eventually("router2 knew only front1", func() bool { return routesBy("front1") && !routesBy("front2") })
 	from := status.Node("front1").Addrs
 	s.nft("router2", fmt.Sprintf("table inet unused { chain c { type filter hook forward priority 0; ip saddr %v drop; ip6 saddr %v drop; }; }", from[0], from[1]))
-	if s.Relay("drain", "front1", "--within", "15s").Code == 0 {
-		s.Eventually("router2 had no route", func() bool { return !routesBy("front1") && !routesBy("front2") })
-		bug.Errorf("the drain exited 0, and withdrew the only route of router2")
+	s.refused("has no session with another front", "drain", "front1", "--within", "8s")
+	if !routesBy("front1") {
+		t.Fatal("the drain withdrew the only route of router2")
 	}
+	s.Between("heal", "router2", "front2")
+	s.Eventually("router2 knew front2", func() bool { return routesBy("front2") })
+	s.MustRelay("drain", "front1")
+}
+
+// The router has the IPv6 VIP by front1 alone, and drops every probe for it. No client has come yet.
+func TestAFrontStaysForAnAddressWhoseProbesAreAllDropped(t *testing.T) {
+	s := &site{Rig: rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2, Routers: 1}), t: t}
+	status := s.MustStatus()
+	from := status.Node("front1").Addrs[1].String()
+	s.nft("router1", "table inet deaf { chain c { type filter hook forward priority 0; ip6 saddr "+from+" drop; }; }")
+	s.Check(s.Command("router1", "ip", "-6", "route", "add", status.VIP6.String(), "via", from, "dev", "eth0", "onlink", "metric", "1").Run())
+	s.refused("none of its probes for "+status.VIP6.String(), "drain", "front1", "--within", "8s")
+	s.ExpectEchoes(s.Connect(32))
 }

@@ -34,6 +34,8 @@ var callers = map[string]fleet.Roles{
 	Balancer_PassOn_FullMethodName:  gateways,
 	Planner_Review_FullMethodName:   gateways,
 
+	Relief_Listen_FullMethodName: fleet.FrontRole,
+
 	Balancer_Shed_FullMethodName: operators | gateways, // a gateway only to refill itself, which the balancer checks
 
 	Agent_Drain_FullMethodName:   operators,

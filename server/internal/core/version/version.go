@@ -27,6 +27,9 @@ const WireWithStreams = 4
 // WireWithRoles is the first version in which a certificate must have a role, and the key of the signals can change.
 const WireWithRoles = 4
 
+// WireWithRelief is the first in which a front listens for the probes of one that is leaving.
+const WireWithRelief = 4
+
 // Maps is the shape and meaning of all that a daemon pins, its memo included.
 const Maps = 2
 

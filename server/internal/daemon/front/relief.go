@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
+	"github.com/tidewater/relay/server/internal/core/version"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 )
 
@@ -17,6 +18,7 @@ func (f *front) awaitRelief(ctx context.Context) {
 	defer pool.Close()
 	a := f.announcer
 	var held []string
+	proven := map[routing.Way]bool{}
 	every(ctx, 2*reviewEvery, func() {
 		s := a.state()
 		if s.Announced != routing.Leaving {
@@ -24,15 +26,23 @@ func (f *front) awaitRelief(ctx context.Context) {
 		}
 		if s.Announced != routing.Leaving || s.Idle < routing.Quiet/2 {
 			a.needed.Store(new("it has yet to ask the other fronts"))
+			clear(proven)
 			return
+		}
+		_, off := f.progress.get()
+		heard := slices.DeleteFunc(f.peers(), func(p fleet.Front) bool { return slices.Contains(off, p.Name) })
+		if len(held) == 0 && f.members().Versions.Wire >= version.WireWithRelief {
+			if why := f.doubtRoutes(ctx, pool, heard, proven); why != "" {
+				a.needed.Store(&why)
+				return
+			}
+			s = a.state()
 		}
 		// Nothing relies on a front that no client has reached, as in a fleet that has no routers yet.
 		if counters, err := f.path.Counters(); err == nil && counters["steered_to_owner"] == 0 && len(held) == 0 {
 			a.needed.Store(nil)
 			return
 		}
-		_, off := f.progress.get()
-		heard := slices.DeleteFunc(f.peers(), func(p fleet.Front) bool { return slices.Contains(off, p.Name) })
 		var peers []routing.Relief
 		for _, p := range askFronts(ctx, pool, heard) {
 			peers = append(peers, routing.Relief{Announced: routing.Announcement(p.Announcement), Idle: time.Duration(p.IdleNs), Master: p.Master, Holds: p.Holds})

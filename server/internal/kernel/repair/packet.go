@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 
@@ -93,6 +94,21 @@ func newPacket(from, to netip.Addr, protocol uint8, size int) (packet, body []by
 		*(*[16]byte)(packet[8:]), *(*[16]byte)(packet[24:]) = from.As16(), to.As16()
 	}
 	return packet, packet[ipHeaderSize(to):]
+}
+
+// Packet wraps a UDP datagram or a TCP segment, and fills in every checksum.
+func Packet(from, to netip.Addr, protocol uint8, content []byte) []byte {
+	packet, body := newPacket(from, to, protocol, len(content))
+	copy(body, content)
+	if sum := checksum(pseudoHeaderSum(from, to, protocol, len(body)), body); protocol == unix.IPPROTO_UDP {
+		be.PutUint16(body[6:], cmp.Or(sum, 0xffff))
+	} else {
+		be.PutUint16(body[16:], sum)
+	}
+	if to.Is4() {
+		be.PutUint16(packet[10:], checksum(0, packet[:ipHeaderSize(to)]))
+	}
+	return packet
 }
 
 // CompleteChecksum finishes a TCP packet's, if a virtual link or GRO has left only its pseudo-header's sum there.
