@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -26,7 +27,7 @@ func TestAHiddenPauseEndsTheRightToReset(t *testing.T) {
 	resetsAfter := func(ahead time.Duration) bool {
 		_, _, err := run(g.objects.GateIngress, arriving(tunnel{frontAddr, gateAddr, 50000, 0, clockReading(ahead), 1}.around(request(flow4))))
 		must(t, err)
-		verdict, _, err := run(g.objects.GateEgress, leaving(reply(flow4, reset)))
+		verdict, _, err := run(g.objects.GateEgress, leaving(reply(flow4, layers.TCP{RST: true, ACK: true, Seq: 1}))) // a bare one waits for more
 		must(t, err)
 		return verdict != drop
 	}

@@ -73,6 +73,7 @@ const (
 	gateMapSigns          = "signs"
 	gateMapSpentCookies   = "spent_cookies"
 	gateMapStages         = "stages"
+	gateMapStrays         = "strays"
 	gateMapSyns           = "syns"
 	gateMapTaken          = "taken"
 	gateMapTallied        = "tallied"
@@ -204,6 +205,7 @@ type gateMapSpecs struct {
 	Signs         *ebpf.MapSpec `ebpf:"signs"`
 	SpentCookies  *ebpf.MapSpec `ebpf:"spent_cookies"`
 	Stages        *ebpf.MapSpec `ebpf:"stages"`
+	Strays        *ebpf.MapSpec `ebpf:"strays"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
 	Taken         *ebpf.MapSpec `ebpf:"taken"`
 	Tallied       *ebpf.MapSpec `ebpf:"tallied"`
@@ -303,6 +305,7 @@ type gateMaps struct {
 	Signs         *ebpf.Map `ebpf:"signs"`
 	SpentCookies  *ebpf.Map `ebpf:"spent_cookies"`
 	Stages        *ebpf.Map `ebpf:"stages"`
+	Strays        *ebpf.Map `ebpf:"strays"`
 	Syns          *ebpf.Map `ebpf:"syns"`
 	Taken         *ebpf.Map `ebpf:"taken"`
 	Tallied       *ebpf.Map `ebpf:"tallied"`
@@ -376,6 +379,7 @@ func (m *gateMaps) Close() error {
 		m.Signs,
 		m.SpentCookies,
 		m.Stages,
+		m.Strays,
 		m.Syns,
 		m.Taken,
 		m.Tallied,

@@ -72,8 +72,26 @@ func (g *Gate) removeFront(addr netip.Addr) {
 
 func frontWord(addr netip.Addr) uint32 { return binary.NativeEndian.Uint32(addr.Unmap().AsSlice()) }
 
-// AllowResets lets the gate reset unknown tuples until a time on CLOCK_MONOTONIC.
-func (g *Gate) AllowResets(until time.Duration) { g.lease.resetsUntil.Store(onBootClock(until)) }
+// AllowResets passes on a reading of the store, which lasts until a time on CLOCK_MONOTONIC.
+// The gate sends the resets for the unknown tuples that it met before that was asked for.
+func (g *Gate) AllowResets(until time.Duration) {
+	g.lease.resetsUntil.Store(onBootClock(until))
+	if g.objects.Strays.Lookup(nil, make([]byte, g.objects.Strays.ValueSize())) == nil {
+		_ = g.hold.tap.write(g.emptyTunnel()) // or else the next heartbeat sends them
+	}
+}
+
+// emptyTunnel is a frame from which the gate can make a reset.
+func (g *Gate) emptyTunnel() []byte {
+	const ip, udp, end = 14, 14 + 20, 14 + 20 + 8 + 8
+	f := make([]byte, end)
+	binary.BigEndian.PutUint16(f[ip-2:], unix.ETH_P_IP)
+	f[ip], f[ip+9] = 0x45, unix.IPPROTO_UDP
+	binary.BigEndian.PutUint32(f[ip+16:], g.settings.Addr)
+	binary.BigEndian.PutUint16(f[udp:], TunnelPort)
+	binary.BigEndian.PutUint16(f[udp+2:], TunnelPort)
+	return f
+}
 
 func onBootClock(monotonic time.Duration) int64 {
 	// In this order, a pause between the two makes it sooner.

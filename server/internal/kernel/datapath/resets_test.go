@@ -181,7 +181,7 @@ func TestADeadGatewaysClientLosesNoTryThoughManyFollowIt(t *testing.T) {
 	bug := testkit.KnownBug(t, "H30b")
 	f, last := newFleet(t), neighbourOf(flow4)
 	heard, beat := f.client.watchSegments(), f.heartbeat()
-	f.keepReset(flow4)
+	must(t, f.gate.Reset(failover.Resets{Send: []failover.Waiter{{Flow: flow4}}}))
 	for range f.gate.objects.KeptResets.MaxEntries() {
 		must(t, f.gate.objects.KeptResets.Update(nil, &keptReset{}, ebpf.UpdateExist))
 	}
@@ -199,4 +199,42 @@ func (f *fleet) keepReset(flow steering.Flow) {
 
 func wasReset(heard []*layers.TCP, flow steering.Flow) bool {
 	return slices.ContainsFunc(heard, func(s *layers.TCP) bool { return s.RST && uint16(s.DstPort) == flow.Client.Port() })
+}
+
+// The gate cannot tell this proof from one that is older than a hidden pause, in which a successor took the client.
+func TestOnlyAProofThatFollowsAStraySegmentResetsItsClient(t *testing.T) {
+	t.Parallel()
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newFleet(t)
+		f.client.IP("route change default via 10.0.1.1 rto_min 100s", "route change default via fd00:1::1 rto_min 100s") // it sends once
+		f.client.Sysctl("net.ipv4.tcp_early_retrans", "0")
+		f.peerHost.serveEcho(flow.Service)
+		routeAll(f.peer, local)
+		f.steerAll(peerAddr, 2)
+		c := f.client.dial(flow)
+		echo(t, c, 1, func() {})
+		routeAll(f.gate, steering.Route{Kind: steering.Local, Epoch: 3})
+		f.steerAll(gateAddr, 3)
+
+		prove := func(askedAt int64) { f.gate.AllowResets(time.Duration(askedAt) + failover.ResetProof) }
+		before := readClock(unix.CLOCK_MONOTONIC)
+		prove(before)
+		atomic.StoreInt64(&f.gate.lease.leapt, 0)
+		_, err := c.Write([]byte{1})
+		must(t, err)
+		await(t, "its reset's fate", func() bool { n := counters(t, f.gate); return n["fenced_unproven_reset"]+n["sent"] > 0 })
+		prove(before)
+		f.heartbeat()()
+		await(t, "the heartbeat", func() bool { return counters(t, f.gate)["heartbeats_answered"] > 0 })
+		if counters(t, f.gate)["sent"] > 0 {
+			t.Fatal("it was reset on a proof from before its segment")
+		}
+
+		await(t, "a later proof to reset it, with no front's help", func() bool {
+			prove(readClock(unix.CLOCK_MONOTONIC))
+			must(t, c.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
+			_, err = c.Read(make([]byte, 1))
+			return errors.Is(err, syscall.ECONNRESET)
+		})
+	})
 }

@@ -177,9 +177,12 @@ int gate_ingress(struct __sk_buff *skb)
 }
 
 // gate_replay runs on the TAP, and hands what the agent writes there back to gate_ingress.
+// A tunnel with nothing in it is the agent's prompt to send the resets that are due.
 SEC("tc")
 int gate_replay(struct __sk_buff *skb)
 {
+	if (skb->len == INNER_OFFSET)
+		skb->mark = MARK_RESET;
 	return bpf_redirect(settings.link, BPF_F_INGRESS);
 }
 

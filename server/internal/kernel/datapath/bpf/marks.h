@@ -29,6 +29,7 @@
 #define MARK_CLEARED 0x524c5904
 #define MARK_DIAL 0x524c5905 // datapath.MarkDial
 #define MARK_SEARCH 0x524c5906
+#define MARK_PROVEN 0x524c5907 // a reset that was kept: see failover/resets.h
 #define MARK_TRIAL 0x524c5910
 #define MARK_MARKER 0x524c5911
 #define MARK_KEEP_PROMPT 0x524c5940

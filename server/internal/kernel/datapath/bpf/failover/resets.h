@@ -1,5 +1,5 @@
-// A leap of some node's clock puts off every reset until the agent has read the store (lease.h). A dead
-// gateway's client may not try again for a minute. So the gate keeps those resets, and a heartbeat sends them.
+// A reset for an unknown tuple is right only if this gateway had no successor when the segment came. No clock here can show that,
+// since a hypervisor may have hidden a pause. So the gate keeps each such reset until the agent has read the store since.
 // That is as if the client's packet had been slow: there must still be no socket, and every fence holds.
 #pragma once
 
@@ -9,6 +9,7 @@
 #include "successor.h"
 
 #define RESET_KEPT_FOR (2000 * MILLISECOND)
+#define STRAY_KEPT_MS 60000 // through an outage of the store: its client may not try again for as long
 #define HOP_COSTS_MS 60 // so that none is passed round for long
 #define LAST_TURN 1 // a word of its header that a reset does not use
 
@@ -18,15 +19,29 @@ struct {
 	__type(value, struct kept_probe);
 } kept_resets SEC(".maps");
 
-INLINE void queue_reset(const struct flow *flow, __be32 seq, __u64 life)
+// A stray is a reset that awaits such a reading. These have their own queue, so that a flood displaces no waiter's.
+struct stray {
+	struct flow flow;
+	__be32 seq;
+	__u16 life;  // in milliseconds
+	__u16 state; // of its tuple
+	__u64 came;  // since boot
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_QUEUE);
+	__uint(max_entries, 1 << 14); // for each reading. A client that finds no room is reset at a later try
+	__type(value, struct stray);
+} strays SEC(".maps");
+
+INLINE void queue_reset(const struct flow *flow, __be32 seq, __u16 life, __u16 state)
 {
-	struct kept_probe kept = {
-		.flow = *flow,
-		.header.tcp = {.src = flow->service_port, .dst = flow->client_port, .seq = seq, .offset = sizeof(struct tcp_header) / 4 << 4, .flags = TCP_RST},
-		.until = bpf_ktime_get_boot_ns() + life,
-	};
-	bpf_map_push_elem(&kept_resets, &kept, BPF_EXIST);
+	struct stray s = {.flow = *flow, .seq = seq, .life = life, .state = state, .came = bpf_ktime_get_boot_ns()};
+	bpf_map_push_elem(&strays, &s, 0);
 }
+
+// is_proven_since reports whether the agent's last reading was asked for after a time.
+INLINE bool is_proven_since(const struct lease *l, __u64 time) { return time + RESET_PROOF < READ_ONCE(l->resets_until); }
 
 INLINE bool had_proof_lately(void)
 {
@@ -34,20 +49,43 @@ INLINE bool had_proof_lately(void)
 	return l && bpf_ktime_get_boot_ns() < READ_ONCE(l->resets_until) + RESET_KEPT_FOR;
 }
 
-// keep_reset takes a bare reset that was unproven, and keeps it if only a leap, or a slow store, was in its way.
-INLINE void keep_reset(const struct flow *flow, const struct tcp_header *tcp, route_t bucket)
+// keep_reset takes a bare reset that was unproven, and keeps it if only a reading of the store is in its way.
+INLINE void keep_reset(struct __sk_buff *skb, const struct flow *flow, const struct tcp_header *tcp, route_t bucket)
 {
 	if (had_proof_lately() && knows_every_tuple(bucket))
-		queue_reset(flow, tcp->seq, RESET_KEPT_FOR);
+		queue_reset(flow, tcp->seq, STRAY_KEPT_MS, socket_state(skb, flow, skb->protocol));
 }
 
-// plan_reset has a clone of a heartbeat come back for the next one.
+// plan_reset has a clone of a heartbeat, or of the agent's prompt, come back for the next one.
 INLINE void plan_reset(struct __sk_buff *skb)
 {
 	struct lease *l = own_lease();
-	struct kept_probe kept = {};
-	if (l && may_reset(l, bpf_ktime_get_boot_ns()) && !bpf_map_peek_elem(&kept_resets, &kept))
+	union {
+		struct kept_probe kept;
+		struct stray stray;
+	} next = {};
+	if (l && may_reset(l, bpf_ktime_get_boot_ns()) &&
+	    (!bpf_map_peek_elem(&kept_resets, &next) || (!bpf_map_peek_elem(&strays, &next) && is_proven_since(l, next.stray.came))))
 		spin_off(skb, MARK_RESET);
+}
+
+// take_stray takes the next if it is due. It returns the state that its tuple had, or zero if there is none.
+INLINE __u32 take_stray(struct kept_probe *kept)
+{
+	struct lease *l = own_lease();
+	struct stray s = {};
+	if (!l || bpf_map_peek_elem(&strays, &s) || !is_proven_since(l, s.came) || bpf_map_pop_elem(&strays, &s))
+		return 0;
+	if (!is_proven_since(l, s.came)) { // another CPU took the one that was due
+		bpf_map_push_elem(&strays, &s, 0);
+		return 0;
+	}
+	kept->flow = s.flow;
+	kept->header.tcp = (struct tcp_header){
+		.src = s.flow.service_port, .dst = s.flow.client_port, .seq = s.seq, .offset = sizeof(struct tcp_header) / 4 << 4, .flags = TCP_RST,
+	};
+	kept->until = s.came + s.life * MILLISECOND;
+	return s.state;
 }
 
 // A passed_reset follows a tunnel's header in place of a packet. A gate of an earlier build drops it as malformed.
@@ -61,7 +99,7 @@ struct passed_reset {
 // pass_reset turns a clone of a heartbeat into that. Only a bucket's owner can know that a tuple has no socket.
 INLINE int pass_reset(struct __sk_buff *skb, const struct kept_probe *kept, __u64 left, __u32 owner)
 {
-	struct passed_reset r = {.seq = kept->header.tcp.seq, .flow = kept->flow, .milliseconds = bpf_htonl(left / MILLISECOND)};
+	struct passed_reset r = {.seq = kept->header.tcp.seq, .flow = kept->flow, .milliseconds = bpf_htonl((left < RESET_KEPT_FOR ? left : RESET_KEPT_FOR) / MILLISECOND)};
 	struct tunnel t = {};
 	if (!is_tunnelled(skb, &t))
 		return DROP;
@@ -82,7 +120,7 @@ INLINE bool take_reset(struct __sk_buff *skb)
 	if (bpf_skb_load_bytes(skb, INNER_OFFSET, &r, sizeof(r)) || r.zero || !r.milliseconds || bpf_ntohl(r.milliseconds) > RESET_KEPT_FOR / MILLISECOND)
 		return false;
 	if (bpf_ntohl(r.milliseconds) > HOP_COSTS_MS) {
-		queue_reset(&r.flow, r.seq, (bpf_ntohl(r.milliseconds) - HOP_COSTS_MS) * MILLISECOND);
+		queue_reset(&r.flow, r.seq, bpf_ntohl(r.milliseconds) - HOP_COSTS_MS, BPF_TCP_CLOSE);
 		plan_reset(skb);
 	}
 	return true;
@@ -91,7 +129,8 @@ INLINE bool take_reset(struct __sk_buff *skb)
 STEP send_kept_reset(struct __sk_buff *skb)
 {
 	struct kept_probe kept = {};
-	if (bpf_map_pop_elem(&kept_resets, &kept))
+	__u32 was = take_stray(&kept); // first, since those that wait for a handoff never leave the other queue empty
+	if (!was && bpf_map_pop_elem(&kept_resets, &kept))
 		return DROP;
 	__s64 left = kept.until - bpf_ktime_get_boot_ns();
 	route_t bucket = bucket_route(flow_hash(&kept.flow));
@@ -114,5 +153,8 @@ STEP send_kept_reset(struct __sk_buff *skb)
 	if (!knows_every_tuple(bucket) || trie_find(&flows, kept.flow) || ended_at(&kept.flow, bpf_ntohl(kept.header.tcp.seq)))
 		return DROP;
 	__u32 state = socket_state(skb, &kept.flow, is_mapped(&kept.flow.service) ? ETH_IPV4 : ETH_IPV6);
-	return state == BPF_TCP_CLOSE || state == BPF_TCP_LISTEN ? send_segment(skb, &kept.flow, &kept.header) : DROP;
+	if (state != BPF_TCP_CLOSE && state != BPF_TCP_LISTEN && (state != was || is_connected(state)))
+		return DROP;
+	skb->mark = MARK_PROVEN;
+	return send_segment(skb, &kept.flow, &kept.header);
 }

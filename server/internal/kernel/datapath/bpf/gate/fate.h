@@ -80,9 +80,11 @@ INLINE enum counter check_lease(struct __sk_buff *skb, __u64 hash, __u8 flags, _
 		return is_stray_repeat(skb, hash, seq, l, now) ? FENCED_SYN_ACK : SENT;
 	if (now >= READ_ONCE(l->until))
 		return FENCED_NO_LEASE;
-	if (flags & TCP_RST && !is_from_connection(skb) && !(knows_every_tuple(bucket_route(hash)) && may_reset(l, now)))
-		return FENCED_UNPROVEN_RESET;
-	return SENT;
+	if (!(flags & TCP_RST) || is_from_connection(skb))
+		return SENT;
+	// One that refuses a SYN ends no connection. Any other waits for a proof that follows it: see resets.h.
+	bool is_proven = flags != TCP_RST || skb->mark == MARK_PROVEN || is_proven_since(l, now);
+	return is_proven && knows_every_tuple(bucket_route(hash)) && may_reset(l, now) ? SENT : FENCED_UNPROVEN_RESET;
 }
 
 // is_untimely_reset is true of one whose client is owed silence, or another try.
@@ -148,7 +150,7 @@ INLINE int keep_in(struct __sk_buff *skb, struct outgoing *o, int fate)
 	case FENCED_UNPROVEN_RESET:
 		note_refusal(o->by.hash, o->tcp.seq);
 		if (o->tcp.flags == TCP_RST)
-			keep_reset(&o->flow, &o->tcp, bucket_route(o->by.hash));
+			keep_reset(skb, &o->flow, &o->tcp, bucket_route(o->by.hash));
 		// fall through
 	default:
 		return counted(fate, DROP);
