@@ -9,4 +9,15 @@ Its connections still end, as any crashed worker's do.
 
 **Test.** `TestASourceHearsOfAWorkerThatDiedBetweenTheVoteAndTheCommit`.
 
-**Open (V5f).** That worker had read nothing of them, so another could have served them. But `target.activate` gives its verdicts only to the adopters. `TestAClientOutlivesAWorkerThatDiedBeforeItWasToldToServeIt` is expected to fail. No fix has been tried.
+## V5f: another worker could have served them
+
+That worker had read nothing of those connections, and the agent still had their sockets. But it had dropped their cargo, and gave its verdicts only to the adopters.
+
+**Fix** (`target_orphans.go`). The agent keeps the cargo until the verdict. Once an adopter's beacon is out, which shows that its process has died and not only its link, its loans are offered to other workers.
+A commit that comes meanwhile waits for their answers, for 60 ms at most. Loans that nobody takes end and are counted, as before.
+
+**The design that lost** offered them after the commit, which needed a new state for a restarting agent to recover. Putting the activation off looks to every other party like a slow `Decision`, which the protocol already allows.
+
+**What it does not cover.** A worker whose link ends only after the agent has sent its verdict may have begun to serve, so those connections end as any crashed worker's do. So do those of a gateway that has no other worker with room.
+
+**Tests.** `target_orphans_test.go`, and `TestAnotherWorkerTakesWhatAnAdopterDiedWithBeforeTheCommit` on a fleet. The simulation now searches for survivors too.

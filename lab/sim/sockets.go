@@ -110,6 +110,7 @@ func (a *agent) forgetWorker(id handoff.WorkerID) {
 		delete(a.suspended, loan)
 	}
 	a.step(handoff.Left{Worker: id})
+	a.later(a.between(0, 80*ms), func() { a.do(func() { a.step(handoff.Survivors{Beacons: a.beacons()}) }) })
 }
 
 func (a *agent) dump(d handoff.Dump) {

@@ -44,7 +44,12 @@ func newStage(t *testing.T, gateways int) *stage {
 }
 
 func newStageWithGrace(t *testing.T, gateways int, grace time.Duration) *stage {
-	r := rig.Start(t, lab.Options{Gateways: gateways, Fronts: 2, Workers: 1, Buckets: buckets, Grace: grace, BinDir: labtest.SabotagedBinDir(t)})
+	return newStageOf(t, lab.Options{Gateways: gateways, Workers: 1, Grace: grace})
+}
+
+func newStageOf(t *testing.T, o lab.Options) *stage {
+	o.Fronts, o.Buckets, o.BinDir = 2, buckets, labtest.SabotagedBinDir(t)
+	r := rig.Start(t, o)
 	s := &stage{Rig: r, t: t, source: "gw1", target: "gw2"}
 	stores, certs := r.Access()
 	id, err := pki.Load(certs)
@@ -52,7 +57,7 @@ func newStageWithGrace(t *testing.T, gateways int, grace time.Duration) *stage {
 	s.admin, err = admin.Connect([]string{stores[0].String()}, id, r.Dial)
 	r.Check(err)
 	t.Cleanup(func() { s.admin.Close() })
-	for _, g := range []string{"gw2", "gw3"}[:gateways-1] {
+	for _, g := range []string{"gw2", "gw3"}[:o.Gateways-1] {
 		s.drain(g)
 	}
 	s.undrain(s.target)

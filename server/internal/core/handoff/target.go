@@ -41,6 +41,9 @@ type target struct {
 	arriving  loans // in the order of the Restore
 	loans     loans
 	adopters  []*worker // of its loans, at the vote
+	announced []Demand  // all that it was promised
+	orphans   []orphan
+	committed bool // it has heard so, and waits only for its orphans
 	refused   []Refusal
 	noReceipt bool   // as in the Offer
 	more      bool   // likewise
@@ -58,7 +61,7 @@ func (t *target) receive(body Body) {
 		if !body.Commit {
 			t.discard()
 		} else if t.state == voted {
-			t.activate()
+			t.commit()
 		}
 	}
 }
@@ -73,6 +76,10 @@ func (t *target) tick() {
 	case adopting:
 		t.vote()
 	case voted:
+		if t.committed {
+			t.activate()
+			return
+		}
 		t.send(t.peer, t.id, Query{})
 		t.deadline = t.now + retryInterval
 	}
@@ -133,7 +140,7 @@ func (r Restored) apply(n *Node) {
 		return
 	}
 	demand := t.demand
-	t.state, t.demand, t.askedAt = adopting, nil, n.now
+	t.state, t.demand, t.announced, t.askedAt = adopting, nil, demand, n.now
 	t.loans = make(loans, 0, len(t.arriving))
 	picker := picker{Node: n}
 	for i, l := range t.arriving {
@@ -163,6 +170,9 @@ func (r Restored) apply(n *Node) {
 }
 
 func (t *target) answered(as Answers) {
+	if t.state == voted {
+		t.answeredForOrphans(as)
+	}
 	if t.state != adopting {
 		return
 	}
@@ -218,11 +228,13 @@ func (t *target) vote() {
 func (t *target) activate() {
 	t.state = active
 	t.do(SetPhase{t.slot, steering.Active})
+	unanswered := t.endSearch()
 	t.noteArrivals()
 	if len(t.loans) > 0 && !t.noReceipt && !t.finishes() {
 		t.deliver(&delivery{id: t.id, source: t.peer}, t.loans, t.adopters)
 	}
 	t.resume(t.id, t.loans.giveBack())
+	t.release(t.id, unanswered, false)
 	t.loans = nil
 	t.takeOver()
 }

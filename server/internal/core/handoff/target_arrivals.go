@@ -57,9 +57,12 @@ func (n *Node) miss(w *worker) {
 }
 
 // MissesWorkers reports whether it waits for [Survivors], to learn if some have died of what arrived.
-func (n *Node) MissesWorkers() bool { return len(n.missing) > 0 }
+func (n *Node) MissesWorkers() bool {
+	return len(n.missing) > 0 || slices.ContainsFunc(n.targets, func(t *target) bool { return len(t.departed()) > 0 })
+}
 
 func (s Survivors) apply(n *Node) {
+	n.findHomes(s.Beacons)
 	n.missing = slices.DeleteFunc(n.missing, func(w *worker) bool {
 		if len(n.Unlinked([]string{w.beacon})) == 0 {
 			return true

@@ -30,6 +30,7 @@ type worker struct {
 	stationary bool
 	noLegs     bool
 	pairs      bool
+	mourned    bool // it has died, and what it had yet to be told to serve has been offered to others
 	abandons   bool // it has since the last Retry
 	slowness   slowness
 	arrivals   []*arrival // one for each source

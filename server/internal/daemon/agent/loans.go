@@ -104,11 +104,6 @@ func (l *loop) adopt(a handoff.Adopt) {
 		if len(given) > 0 {
 			l.cork(w).adopt(a.Handoff, given...)
 		}
-		for _, s := range given {
-			for _, m := range s.group() {
-				m.cargo, m.ticket = nil, nil
-			}
-		}
 	}
 }
 
