@@ -20,7 +20,28 @@ A lease runs by the gateway's clock, so a pause that is hidden from the clock us
 We had meant to end the lease at a leap in a sender's clock. But no front that knows of the death sends that gate a clock.
 
 **Left.** The pause may come between the gate's last check and the wire, so no check on that host can stop every segment. `TestADeadGatewayWhosePauseWasHiddenSendsNothing` is expected to fail.
-Its resets could be stopped, by sending each by way of another host. That was not built: it would end all resets on the last host of three.
+That is now a stated limit.
+
+**Its resets are stopped,** which were the harm. The gate went by a proof that was under 1.2 s old on its own clock, and by its senders' clocks to show a hidden pause. Its own front has the same clock, and another's wraps every 550 s.
+Now it keeps every bare reset for an unknown tuple (`strays` in `bpf/failover/resets.h`), and sends it only once a reading of the store that was *asked for after the segment came* says that it has no successor.
+
+**The argument, for a second reader.** A successor needs a mark in the store before it serves anybody. The reading is linearizable, so at some time after the segment came there was no mark, and no successor had the connection that the segment belongs to.
+The clock is used only to order two events on one host, which a pause cannot change. A pause after the reading lets out a reset that was already right, with that old segment's number.
+A reset that refuses a SYN, and a connection's own, go as before: the first ends no connection, and the second has the numbers of one that no successor has.
+
+| option | verdict |
+|---|---|
+| Send each reset by way of another host | The last host of three would send none. The store's word costs nothing new, since resets already needed it. |
+| Wait only on a host that is its own front | It leaves the pause of a multiple of 550 s. |
+| More bits of clock in the tunnel | There is no room, and it does nothing for a gateway's own front. |
+| Read the store at once for each stray | A scan would load the store. |
+| One queue for these and the waiters' resets | A flood of stray ACKs would push out the resets of a dead gateway's clients. |
+
+**Cost.** Such a reset comes up to 450 ms later, and 16,384 fit between two readings. A client that finds no room is reset at a later try. The agent prompts the gate after each reading, so no front's daemon is needed.
+
+**Wrong guesses.** The first version served the waiters' queue first, which never empties while one of its resets waits for a handoff. It also took 6 MiB, past the test of an idle gate's size.
+
+**Tests.** `TestOnlyAProofThatFollowsAStraySegmentResetsItsClient` is new. `TestAHiddenPauseEndsTheRightToReset` now asks about a refusal of a SYN, which is what the clocks still govern. H30b's test puts its reset in the waiters' queue, which is the one that overwrites.
 
 ## F3e: a front that only the routers hear
 

@@ -35,7 +35,28 @@ Two more of its cases could be seen.
 
 **Wrong guess.** The port first came only from IPv4 clients, as the TCP question's does, and the fleet test failed once in eleven runs. The datapath looks at only a few packets a second, and if those were all IPv6 the front knew no port, and sent no reset. It now notes their port too. That this was the failed run's cause was read from the code, and not seen. A front that has looked at no client's packet still sends none.
 
-**Left.** No packet of ours can show the routes of a router that the front does not send through, or of an address for which every probe is dropped. The check is still waived for a front that no client has reached, so that a fleet without routers can be rolled.
+**Left then.** No packet of ours can show the routes of a router that the front does not send through, or of an address for which every probe is dropped. The check is still waived for a front that no client has reached, so that a fleet without routers can be rolled.
 
 The test of that could never have seen a fix: it gave `Needed` the same arguments as the case "they reach another", and demanded the opposite answer.
 `TestALeavingFrontStaysForARouterThatItDoesNotUse` now builds such a router with BIRD, drains the front, and reads that router's table. Any fix that makes the drain fail will pass it.
+
+## Proof for each route
+
+The cause of every case was the same: silence was taken for another route, and any packet at another front was taken to prove every route of every router.
+
+**The rule.** A front knows whose routes it is about to withdraw: the other ends of its BGP sessions, which the kernel lists whatever program keeps them. It hands each router a tagged probe for each address, by its link address, and asks the fronts that stay to watch their links for 200 ms (`Relief.Listen`).
+It withdraws only when every address has had a probe heard, and every router has passed all of its probes (`routing.Survey`). The waiver for a front that no client has reached no longer skips that.
+
+| option | verdict |
+|---|---|
+| Demand only that another front has a session with each router | It fails every drain where each rack has its own routers, and says nothing of one address. |
+| Demand that every router pass the probes | It closes the last case, but no front behind a route server could ever be drained. |
+| Ask BIRD or FRR | A front's daemon does not see the router's table either. |
+| Note the tags in eBPF | It needs a new map and signal, for something that is wanted for a second in a drain. A packet socket is open only then. |
+
+**Cost.** A network that drops all of a front's packets for some address could drain fronts while clients were busy, and now cannot. The guide already told it to pass them. The check begins at wire version 4.
+
+**Still open,** and so still V32: a router that passes no probe, and either has a session with another front but does not use its route, or speaks no BGP. The first looks exactly like a route server from every host of ours, and the second cannot be seen at all.
+A front with no global IPv6 address sends no IPv6 probe, so for those routes only its routers' sessions count.
+
+**Tests.** `TestALeavingFrontStaysForARouterThatItDoesNotUse` and `TestAFrontStaysForAnAddressWhoseProbesAreAllDropped` hold. `TestALeavingFrontStaysForARouterThatIgnoresTheOtherAndDropsItsProbes` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -74,4 +75,17 @@ func TestAFrontStaysForAnAddressWhoseProbesAreAllDropped(t *testing.T) {
 	s.Check(s.Command("router1", "ip", "-6", "route", "add", status.VIP6.String(), "via", from, "dev", "eth0", "onlink", "metric", "1").Run())
 	s.refused("none of its probes for "+status.VIP6.String(), "drain", "front1", "--within", "8s")
 	s.ExpectEchoes(s.Connect(32))
+}
+
+// To the fronts, router2 is like a route server.
+func TestALeavingFrontStaysForARouterThatIgnoresTheOtherAndDropsItsProbes(t *testing.T) {
+	s := &site{Rig: rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2, Routers: 2}), t: t}
+	bug := testkit.KnownBug(t, "V32")
+	status := s.MustStatus()
+	from := status.Node("front1").Addrs
+	s.Check(s.Command("router2", "ip", "route", "add", status.VIP4.String(), "via", from[0].String(), "dev", "eth0", "onlink", "metric", "1").Run())
+	s.nft("router2", fmt.Sprintf("table inet deaf { chain c { type filter hook forward priority 0; ip saddr %v drop; ip6 saddr %v drop; }; }", from[0], from[1]))
+	if s.Relay("drain", "front1", "--within", "15s").Code == 0 {
+		bug.Errorf("the drain exited 0, though router2 sends to front1 alone")
+	}
 }
