@@ -30,7 +30,7 @@ func TestAnotherWorkerTakesWhatAnAdopterDiedWithBeforeTheCommit(t *testing.T) {
 	}
 	adopters := func() (pids []int) {
 		held := labtest.Run(t, s.Command(s.target, "ss", "-Htnp", "sport", "=", fmt.Sprint(":", crowd.EchoPort))).Stdout
-		for _, m := range regexp.MustCompile(`"tidewater",pid=(\d+)`).FindAllStringSubmatch(held, -1) {
+		for _, m := range regexp.MustCompile(`"echo",pid=(\d+)`).FindAllStringSubmatch(held, -1) {
 			pid, _ := strconv.Atoi(m[1])
 			pids = append(pids, pid)
 		}
