@@ -5,6 +5,7 @@ package layer
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/tidewater/relay/internal/scratch"
@@ -41,13 +42,18 @@ func (f Format) Names(state []byte) bool {
 	return len(state) >= f.headerSize() && string(state[:len(f.Name)]) == f.Name
 }
 
+// errVersionZero is made once, since worker.CheckLayer asks for it at every move.
+var errVersionZero = errors.New("relay: the state has version 0, which no layer has had")
+
 // Unwrap undoes Wrap. Its errors never quote the state, which may hold keys.
 func (f Format) Unwrap(state []byte) (own, upper []byte, err error) {
 	if !f.Names(state) {
 		return nil, nil, fmt.Errorf("%s: the state was not saved by this layer; both ends of a move must stack the same layers", f.Name)
 	}
 	header, body := state[len(f.Name):f.headerSize()], state[f.headerSize():]
-	if header[0] != f.Version {
+	if header[0] == 0 {
+		return nil, nil, errVersionZero
+	} else if header[0] != f.Version {
 		return nil, nil, fmt.Errorf("%s: the state has version %d, and this build reads version %d", f.Name, header[0], f.Version)
 	}
 	size := binary.BigEndian.Uint32(header[1:])

@@ -143,7 +143,7 @@ func (s *socket) vote() (voted bool) {
 	defer s.mu.Unlock()
 	if voted = s.state == offered; voted {
 		s.enter(lent)
-		s.listener.answer(s.handoff, workerlink.Entry{Socket: s.cookie})
+		s.listener.answer(s.handoff, s.cookie, func(*workerlink.Entry) {})
 	}
 	return voted
 }

@@ -6,42 +6,41 @@ import "github.com/tidewater/relay/internal/workerlink"
 
 // An answerRoom is where each answer is put together, so that none allocates. The link sends those of one batch together.
 type answerRoom struct {
+	batch workerlink.Batch
 	entry [1]workerlink.Entry
 	cargo workerlink.Cargo
 }
 
-// answer tells the agent, if there is one.
-func (l *Listener) answer(handoff uint64, e workerlink.Entry) {
+// answer tells the agent, if there is one, what say puts in an empty entry.
+func (l *Listener) answer(handoff, cookie uint64, say func(*workerlink.Entry)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.answerLocked(handoff, e)
-}
-
-func (l *Listener) answerLocked(handoff uint64, e workerlink.Entry) {
-	if l.link != nil {
-		l.room.entry[0] = e
-		_ = l.link.GiveBatch(&workerlink.Batch{Step: workerlink.StepAnswer, Handoff: handoff, Entries: l.room.entry[:]})
+	r := &l.room
+	r.batch.Step, r.batch.Handoff, r.batch.Entries, r.entry[0].Socket = workerlink.StepAnswer, handoff, r.entry[:], cookie
+	if say(&r.entry[0]); l.link != nil {
+		_ = l.link.GiveBatch(&r.batch)
 	}
-	l.room = answerRoom{}
+	*r = answerRoom{}
 }
 
 func (l *Listener) decline(handoff, cookie uint64, reason string) {
-	l.answer(handoff, workerlink.Entry{Socket: cookie, Declined: true, Reason: sendable(reason)})
+	l.answer(handoff, cookie, func(e *workerlink.Entry) { e.Declined, e.Reason = true, sendable(reason) })
 }
 
 // give answers a pending Yield, whose link is therefore still there, and takes over fds.
 func (l *Listener) give(s *socket, fds []int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e := s.loan(fds[0], &l.room.cargo)
-	for i, leg := range s.legs() {
-		e.Legs = append(e.Legs, leg.loan(fds[1+i], new(workerlink.Cargo)))
-	}
-	l.answerLocked(s.handoff, e)
+	l.answer(s.handoff, s.cookie, func(e *workerlink.Entry) {
+		s.describeLoan(e, fds[0], &l.room.cargo)
+		e.Legs = make([]workerlink.Entry, len(s.legs()))
+		for i, leg := range s.legs() {
+			leg.describeLoan(&e.Legs[i], fds[1+i], new(workerlink.Cargo))
+		}
+	})
 }
 
-// loan fills in cargo, which is empty.
-func (s *socket) loan(fd int, cargo *workerlink.Cargo) workerlink.Entry {
+// describeLoan fills in e and cargo, which are empty.
+func (s *socket) describeLoan(e *workerlink.Entry, fd int, cargo *workerlink.Cargo) {
+	e.Socket, e.FD, e.HasFD, e.Cargo = s.cookie, fd, true, cargo
 	cargo.State, cargo.Unread, cargo.Unflushed = s.saved, s.unread, s.unflushed
 	cargo.Resumed, cargo.WriteClosed, cargo.Closed, cargo.Untouched = s.resumed, s.writeClosed, s.closed, !s.touched
 	cargo.Patience, cargo.Ahead, cargo.Discarded, cargo.Warned = int64(s.patience), s.ahead, s.discarded, s.warned
@@ -53,5 +52,4 @@ func (s *socket) loan(fd int, cargo *workerlink.Cargo) workerlink.Entry {
 			cargo.Linger = &own.Linger
 		}
 	}
-	return workerlink.Entry{Socket: s.cookie, FD: fd, HasFD: true, Cargo: cargo}
 }

@@ -62,7 +62,10 @@ func (s *socket) markClosed() {
 	}
 }
 
-func (s *socket) ended() bool { return s.tcpInfo().State == unix.BPF_TCP_CLOSE }
+func (s *socket) ended() bool {
+	state, err := unix.GetsockoptByte(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO) // its first field
+	return err != nil || state == unix.BPF_TCP_CLOSE
+}
 
 // unanswered reports whether the client has ignored a retransmission or a probe.
 func (s *socket) unanswered() bool {

@@ -41,7 +41,7 @@ func (l *Link) enqueueBatch(b *Batch) (taken int, err error) {
 	} else {
 		err = l.queue.addMessages(b)
 	}
-	if !l.gathering.holds(b) && l.corks == 0 {
+	if (!l.gathering.holds(b) || len(l.queue.bytes) > fullFrame) && l.corks == 0 {
 		l.wakeWriter()
 	}
 	return len(l.queue.given) - before, err
@@ -57,6 +57,13 @@ func (q *queue) addMessages(b *Batch) error {
 }
 
 func (q *queue) addFlat(b *Batch) error {
+	size := 0
+	for e := range inOrder(b.Entries) {
+		size += e.size()
+	}
+	if err := q.makeRoom(size, false); err != nil { // at once, or large states would be copied at each doubling
+		return err
+	}
 	for e, leg := range inOrder(b.Entries) {
 		if err := q.addEntry(b, e, e.parts(leg)); err != nil {
 			return err
