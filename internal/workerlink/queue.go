@@ -20,6 +20,9 @@ type queue struct {
 	frame       int // where that starts
 }
 
+// isLong reports whether it should wait for no more answers. A full worker has only 256 descriptors to lend with.
+func (q *queue) isLong() bool { return len(q.bytes) > fullFrame || len(q.fds) >= maxRights/2 }
+
 // makeRoom pays for more bytes, and perhaps for a descriptor.
 func (q *queue) makeRoom(size int, withDescriptor bool) error {
 	need, descriptors := len(q.bytes)+size, len(q.given)

@@ -41,7 +41,7 @@ func (l *Link) enqueueBatch(b *Batch) (taken int, err error) {
 	} else {
 		err = l.queue.addMessages(b)
 	}
-	if (!l.gathering.holds(b) || len(l.queue.bytes) > fullFrame) && l.corks == 0 {
+	if (!l.gathering.holds(b) || l.queue.isLong()) && l.corks == 0 {
 		l.wakeWriter()
 	}
 	return len(l.queue.given) - before, err

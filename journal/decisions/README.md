@@ -17,8 +17,10 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A slow store gets less work](a-slow-store.md)
 - [A slow worker](a-slow-worker.md)
 - [A smaller gate](a-smaller-gate.md)
+- [A state is built once](a-state-is-built-once.md)
 - [A stream could be admitted before the vote](a-stream-is-admitted-before-the-vote.md)
 - [Balancing](balancing.md)
+- [Batches on the worker link](batches-on-the-worker-link.md)
 - [The bench's workload](bench-workload.md)
 - [Buckets and tables for a million](buckets-for-a-million.md)
 - [A gateway has buckets only while it can serve every port](buckets-only-while-it-can-serve.md)
