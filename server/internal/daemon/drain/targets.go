@@ -107,13 +107,15 @@ func (op *Operation) ask(ctx context.Context, others []fleet.Gateway) (s survey)
 }
 
 // narrow leaves a few candidates, and says how many sources will use each. Drains share the fleet out
-// among themselves. A move, and a drain whose share has let it down, takes some at random.
+// among themselves, and leave out targets that have failed them. A move, and a drain that has few others, takes some at random.
 func (op *Operation) narrow(s *survey, others []fleet.Gateway) (sharers map[netip.Addr]int) {
 	failed := func(g fleet.Gateway) bool { return op.record[g.Peer] > 0 } // one that was warned since is no candidate
-	if !op.isDrain || len(op.to) > 0 || op.foundNone || slices.ContainsFunc(s.candidates, failed) {
+	sound := slices.DeleteFunc(slices.Clone(s.candidates), failed)
+	if !op.isDrain || len(op.to) > 0 || op.foundNone || len(sound) < min(len(s.candidates), placement.MaxTargets) {
 		s.candidates = s.candidates[:min(len(s.candidates), placement.MaxTargets)]
 		return nil
 	}
+	s.candidates = sound // many drains that chose at random now would all fill the same few light targets
 	var addrs []netip.Addr
 	for _, g := range s.candidates {
 		addrs = append(addrs, g.Addr)
