@@ -36,7 +36,13 @@ type Rig struct {
 func Start(t *testing.T, o lab.Options) *Rig {
 	t.Helper()
 	t.Parallel()
-	r := &Rig{Fleet: labtest.Start(t, o), t: t}
+	return On(t, labtest.Start(t, o))
+}
+
+// On is for a lab that is running already.
+func On(t *testing.T, f *labtest.Fleet) *Rig {
+	t.Helper()
+	r := &Rig{Fleet: f, t: t}
 	addrs, certs := r.Access()
 	id, err := pki.Load(certs)
 	r.Check(err)

@@ -93,30 +93,26 @@ func unlessRefused(err error) error {
 // one had been declared dead, the backup also lacks the claims of its successors, and would
 // have its buckets inherited twice.
 func (s *Store) repeatVerdicts(ctx context.Context, remembered fleet.Members) error {
-	for _, g := range remembered.WithRemoved() {
-		if g.Life == fleet.Alive {
-			continue
-		}
-		if err := s.discardIfUnburied(ctx, g); err != nil {
-			return err
-		}
-		if err := unlessRefused(s.MarkDyingAgain(ctx, g)); err != nil && !errors.Is(err, ErrConflict) {
-			return err
-		}
+	condemned := slices.DeleteFunc(remembered.WithRemoved(), func(g fleet.Gateway) bool { return g.Life == fleet.Alive })
+	if len(condemned) == 0 {
+		return nil
 	}
-	return nil
-}
-
-func (s *Store) discardIfUnburied(ctx context.Context, g fleet.Gateway) error {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(gatewaysPrefix+g.Name))
+	members, err := s.Members(ctx) // once, since every daemon does this, and a sixth of the fleet may be dead
 	if err != nil {
 		return err
 	}
-	members, err := withMembers(fleet.Members{}, results(resp, 0))
-	if stored, _ := members.Named(g.Name); g.Life == fleet.Dead && stored.Peer == g.Peer && stored.Life != fleet.Dead {
-		return s.discard(ctx, s.generation)
+	for _, g := range condemned {
+		switch stored, _ := members.Named(g.Name); {
+		case stored.Peer != g.Peer:
+		case g.Life == fleet.Dead && stored.Life != fleet.Dead:
+			return s.discard(ctx, s.generation)
+		case stored.Life == fleet.Alive:
+			if err := unlessRefused(s.MarkDyingAgain(ctx, g)); err != nil && !errors.Is(err, ErrConflict) {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }
 
 // recreate writes the fronts first, so that no barrier can pass without them, and the dead, so that no front reads the fleet without those.

@@ -48,9 +48,6 @@ func (n *Node) takeInherited() {
 
 // makeWay reports whether b's handoff has ended, or can go on once b is inherited.
 func (n *Node) makeWay(b *bucket) bool {
-	if n.ceding != nil && slices.ContainsFunc(n.ceding.owners, func(o Owner) bool { return o.Bucket == b.id }) {
-		return false // a cession cannot be called off
-	}
 	if s := n.sourceOf(b); s != nil {
 		s.abort(reason.Stale.Because("the bucket has been inherited"))
 		// The sockets that it gave up must be gone before the fence is.
