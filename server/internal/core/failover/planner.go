@@ -31,9 +31,10 @@ type Planner struct {
 	view  View
 	marks []mark
 
-	dueAt time.Duration // for the first planner
-	pause time.Duration
-	busy  int64 // the last revision at which it knew some planner to be at work
+	dueAt    time.Duration // for the first planner
+	failedAt time.Duration // of the latest death
+	pause    time.Duration
+	busy     int64 // the last revision at which it knew some planner to be at work
 
 	untaken   uint64 // the digest of the shares that were waiting in the last census
 	untakenAt time.Duration
@@ -80,7 +81,9 @@ func (p *Planner) See(now time.Duration, v View) {
 		// A roll reboots every gateway, and the drained seldom leave anything.
 		was, _ := before.Members.At(dead.Addr)
 		is, _ := v.Members.At(dead.Addr)
-		if p.dueAt > now && (was.Mode != fleet.Drained || is.Mode != fleet.Drained || p.turn() < lastResort) {
+		if was.Mode != fleet.Drained || is.Mode != fleet.Drained {
+			p.dueAt, p.failedAt = min(p.dueAt, now), max(p.failedAt, now)
+		} else if p.dueAt > now && p.turn() < lastResort {
 			p.dueBy(now)
 		}
 	}
@@ -123,16 +126,21 @@ func (p *Planner) Generation() string {
 
 // NextAt returns when it is next due, which may be [Never].
 func (p *Planner) NextAt() time.Duration {
-	at := p.dueAt
+	at, latest := p.dueAt, p.failedAt
 	for _, k := range p.marks {
 		if !k.looked {
-			at = min(at, k.silenced)
+			at, latest = min(at, k.silenced), max(latest, k.silenced)
 		}
 	}
 	if at == Never || p.Generation() == "" || !p.view.hasCensus() {
 		return Never
 	}
-	return at + p.turn()
+	turn := p.turn()
+	if turn == 0 {
+		return at
+	}
+	// A later failure gives the others their turns afresh, but failures that keep coming do not put it off for ever.
+	return min(max(at, latest), at+turn+ProofOver) + turn
 }
 
 // Due reports whether to glance at the store now. [Planner.Glanced] or [Planner.Failed] must then follow.

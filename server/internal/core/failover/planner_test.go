@@ -55,6 +55,22 @@ func TestEachPlannerLeavesTheWorkToThoseBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAnEarlierFailureDoesNotHaveAPlannerActOutOfTurnOnALaterOne(t *testing.T) {
+	p, members := plannersOf(100)[50], gateways(100)
+	members.Gateways[0].Life = fleet.Dead
+	first := p.NextAt()
+	for i, now := 1, first-2*time.Second; now < p.NextAt(); i, now = i+1, now+time.Second {
+		members.Gateways = slices.Clone(members.Gateways)
+		members.Gateways[0].Incarnation, members.Gateways[0].Life = uint64(100+i), fleet.Alive
+		if p.See(now, failover.View{Generation: "first", Members: members}); i == 2 && p.NextAt() < now+6*time.Second || now > first+time.Minute {
+			t.Fatalf("after %d more failures it acts in %v", i, p.NextAt()-now)
+		}
+	}
+	if p.NextAt() <= first {
+		t.Error("it did not wait")
+	}
+}
+
 func TestASuccessorIsBypassedOnlyOnceNoShareHasBeenTakenForAWhile(t *testing.T) {
 	c := placement.Census{Members: gateways(3), Present: []string{"gw1"}, Holdings: []steering.Holdings{
 		{Owner: gw(2), Inherited: []steering.Claim{{Bucket: 0, Epoch: 2}}}, {Owner: gw(3), Inherited: []steering.Claim{{Bucket: 1, Epoch: 2}}},
