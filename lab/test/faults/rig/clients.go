@@ -85,9 +85,13 @@ func (r *Rig) ExpectEchoes(conns []net.Conn) {
 // ExpectResets checks that each connection ends in a reset, with no byte before it.
 func (r *Rig) ExpectResets(conns []net.Conn) {
 	r.t.Helper()
-	for _, c := range conns {
+	sent := make([]error, len(conns))
+	for i, c := range conns { // all at once, since each reset waits for a reading of the store
 		r.Check(c.SetDeadline(time.Now().Add(patience)))
-		_, err := c.Write([]byte("anyone?"))
+		_, sent[i] = c.Write([]byte("anyone?"))
+	}
+	for i, c := range conns {
+		err := sent[i]
 		if err == nil {
 			_, err = c.Read(make([]byte, 1))
 		}
