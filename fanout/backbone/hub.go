@@ -19,7 +19,8 @@ var errSessionLost = errors.New("the router's session has ended")
 // reached a router. See [fanout.NewHub] for format.
 func (c *Client) NewHub(ctx context.Context, format func(fanout.Message) []byte) (*fanout.Hub, error) {
 	hub := fanout.NewHub(c, format)
-	go c.retry(c.ctx, func(l *link) error { return c.feed(l, hub) }) //nolint:errcheck // ends with the client
+	var patience queuePatience
+	go c.retry(c.ctx, func(l *link) error { return c.feed(l, hub, &patience) }) //nolint:errcheck // ends with the client
 	select {
 	case <-hub.Sync():
 		return hub, nil
@@ -47,8 +48,23 @@ func (c *Client) findRouter(l *link) (found *nats.Msg, err error) {
 	return found, err
 }
 
+// A queuePatience is how long a hub waits for a router's first answer. After an outage every hub asks for all of its topics at once.
+// One that gives up leaves its request in the queue, and adds another, so with too little patience nobody would ever be served.
+type queuePatience struct{ doublings int }
+
+func (p *queuePatience) beats() int { return embeddedBeats << p.doublings }
+
+func (p *queuePatience) learn(answered bool, waited time.Duration) {
+	const mostDoublings = 5
+	if answered {
+		p.doublings = 0
+	} else if waited >= time.Duration(p.beats())*beat {
+		p.doublings = min(p.doublings+1, mostDoublings)
+	}
+}
+
 // feed carries one session between a hub and a router, and returns what ended it.
-func (c *Client) feed(l *link, hub *fanout.Hub) error {
+func (c *Client) feed(l *link, hub *fanout.Hub, patience *queuePatience) error {
 	found, err := c.findRouter(l)
 	if err != nil {
 		return err
@@ -63,11 +79,11 @@ func (c *Client) feed(l *link, hub *fanout.Hub) error {
 	if _, err := l.nc.ChanSubscribe(own, batches); err != nil {
 		return err
 	}
-	// A router answers every request, and there is one every pollInterval.
-	silence := l.watch.begin(linkBeats)
+	silence, began := l.watch.begin(patience.beats()), time.Now()
 	defer silence.end()
 	hub.Reset()
 	var count numbering
+	defer func() { patience.learn(count.received > 0, time.Since(began)) }()
 	ask := func() (err error) {
 		for _, batch := range hub.Requests() {
 			err = errors.Join(err, l.nc.PublishRequest(router, own, count.wrap(batch)))
@@ -78,7 +94,8 @@ func (c *Client) feed(l *link, hub *fanout.Hub) error {
 	for poll := time.Tick(pollInterval); err == nil; {
 		select {
 		case m := <-batches:
-			if silence.renew(); time.Since(heard) > pollInterval*3/2 {
+			// From now on the router speaks at least every pollInterval.
+			if silence.renewFor(linkBeats); time.Since(heard) > pollInterval*3/2 {
 				hub.Late()
 			}
 			heard = time.Now()

@@ -153,7 +153,7 @@ func (l *link) serveHubs(feed *Feed, router *fanout.Router) error {
 		sessions[hub].Close()
 		delete(sessions, hub)
 	}
-	for sweep := time.Tick(sessionTimeout / 2); l.ctx.Err() == nil && ctx.Err() == nil; {
+	for sweep := time.Tick(pollInterval); l.ctx.Err() == nil && ctx.Err() == nil; {
 		select {
 		case m := <-requests:
 			s := sessions[m.Reply]
@@ -170,7 +170,9 @@ func (l *link) serveHubs(feed *Feed, router *fanout.Router) error {
 			}
 		case <-sweep:
 			for hub, s := range sessions {
-				if time.Since(s.heard) > sessionTimeout {
+				if len(requests) > 0 { // its own may be among them. A hub that gave up would only ask for everything again
+					s.Receive(nil)
+				} else if time.Since(s.heard) > sessionTimeout {
 					end(hub)
 				}
 			}

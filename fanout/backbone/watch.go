@@ -50,10 +50,13 @@ func (w *watch) begin(most int) *wait {
 	return added
 }
 
-func (w *wait) renew() {
+func (w *wait) renew() { w.renewFor(w.most) }
+
+// renewFor is for the goroutine that began the wait, as is renew.
+func (w *wait) renewFor(most int) {
 	w.watch.mu.Lock()
 	defer w.watch.mu.Unlock()
-	w.beats = 0
+	w.beats, w.most = 0, most
 }
 
 func (w *wait) end() {

@@ -41,4 +41,17 @@ The poll every 500 ms still goes out unanswered, so that a lost request shows. N
 
 We had guessed at a scan of a popular topic's subscribers for each arrival. There is one, but only for each answer, and a hub asks for such a topic once.
 
-**Tests:** `fanout/asking_test.go`.
+## The same collapse, after an outage
+
+We then drained 400,000 in a lab of 252 workers on five cores, which its own clients filled. A minute in, the starved backbone was silent for 2 s, and every hub broke its link. They went on doing so until we stopped the run, 30 s later.
+So we paused the benchmark's backbone for 3 s. Each hub then asks for all of its topics, which no window on requests can spread. One that waited 2 s in the queue gave up, left its request there, and added another.
+
+| subscribers | before | after |
+|--:|---|---|
+| 1,000,000 | a worst stall of 5.8 s, with the pause; 253 new links | not run |
+| 2,000,000 | **no recovery in the 90 s of the run;** over 5,000 new links | 11.8 s; 253 new links |
+
+A hub now waits 10 s for a new session's first answer, and twice as long each time that this runs out. A router that has a queue speaks to every session twice a second, or hubs that it had served, and had no messages for, would give up on their polls.
+It ends no session for silence meanwhile, since that one's requests may be in the queue. The price is that a router which goes silent just as a hub has found it costs that hub 10 s, not 2.
+
+**Tests:** `fanout/asking_test.go` and `fanout/backbone/busy_internal_test.go`.
