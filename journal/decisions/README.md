@@ -56,6 +56,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What an heir may assume](heirs.md)
 - [Hold versus drop](hold-versus-drop.md)
 - [The lab's machines and fabric](lab-fabric.md)
+- [Lanes, and a drain that uses its notice](lanes-and-notice.md)
 - [Late SYN-ACKs](late-syn-acks.md)
 - [Layers that carry their own state](layered-state.md)
 - [The lease and the coroner](lease.md)
@@ -98,6 +99,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Spreading successors](spreading-successors.md)
 - [Sending the fronts only what changed](steering-changes.md)
 - [The store, and losing it](store.md)
+- [A handoff's messages go on streams](streams.md)
 - [Chaos, made strict again](stricter-chaos.md)
 - [Testing that Relay fails static](testing-fail-static.md)
 - [How many handoffs run at once](the-window.md)
