@@ -20,7 +20,7 @@ with the fewest lanes. `core/pace/lanes_test.go` has a model of two hosts, in wh
 - A running mean stops rising as soon as the budget passes the freeze, since a third lane then opens. The drain stays at three.
 - Doubt takes too long when freezes are long, which is when it matters. Closing the other lanes for six handoffs, after 8 freezes and then ever less often, costs a tenth at most.
 - The first six handoffs always measure. Otherwise a freeze just under 5 ms, with nothing busy, leaves no budget to grow into, and no baseline either.
-- A gain of 0.8, for 0.5, widens sooner on a long path, and oscillates on full hosts: 6.4 ms for 5.0.
+- A gain of 0.8, for 0.5, widens sooner on a long path, and oscillates on full hosts: 6.4 ms for 5.0. The middle column had 0.8.
 - The shortest freeze lately was not built as a baseline. A throttled worker's are either very short or very long.
 
 These are single runs on five shared cores, where a handoff's own work is about 10 ms, so the baseline sets the budget.
@@ -36,7 +36,7 @@ So **small handoffs cost time and CPU** until the work for each is cheap. With t
 |---|---|---|
 | shedding 4,000 of 8,000 | 0.48; 31, 94; 83 | 0.40; 11, 27; 21 |
 | 1,000 with 100 KB of state | 1.02; 24, 116; 104 | 0.61; 9, 25; 20 |
-| 15,000; now in buckets of 120, then of 7 | 1.83; 33, 72; 60 | 1.65; 26, 49; 44 |
+| 15,000, in buckets of 7 for 4c1246d1, whose bench cannot choose, and of 120 now | 1.83; 33, 72; 60 | 1.65; 26, 49; 44 |
 | 8,000 through bursts, on 15 s of notice | 1.49; 33, 76; 80 (control 27) | 5.18; 4.4, 13; 36 (control 23) |
 
 ## On notice
@@ -54,7 +54,7 @@ buckets follow. If so, both sides write every 100 ms. The last write waits for n
 | | before | after |
 |---|--:|--:|
 | from the last commit until the gateway is empty, ms | 40, 40 | 18, 13 |
-| the store's and the fronts' CPU for a move, µs; 8,000 before, 15,000 after | 33 | 17 |
+| the store's and the fronts' CPU for a move, µs; not alone, and of 8,000 connections before but 15,000 after | 33 | 17 |
 
 What is left of a drain's fixed cost is about 80 ms on idle hosts: 9 for the probes and their TLS, 13 for the mark, a second probe and the plan, 13 to 18 for the last two writes, 27 for the fronts, of which 20 are for
 their last packets, 3 to ask the targets, and 11 to store and save the last mark. A move has about 25. The ramp by receipts adds two steps of about 20 ms. Streams are opened beside the probes, so their handshakes add nothing at the source.

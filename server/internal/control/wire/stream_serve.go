@@ -68,18 +68,15 @@ type receiver struct {
 
 // run returns an error if it refuses the stream, and nil when that ends or breaks.
 func (r *receiver) run() error {
-	for header := make([]byte, frameHeader); ; {
-		if _, err := io.ReadFull(r.conn, header); err != nil {
-			return nil
-		}
+	for header := make([]byte, frameHeader); r.read(header); {
 		tag, size := binary.BigEndian.Uint32(header), int(binary.BigEndian.Uint32(header[4:]))
 		message, err := r.resume(tag, size)
 		if err != nil {
 			return err
 		}
 		piece := message[len(message):min(len(message)+maxPiece, size)]
-		if _, err := io.ReadFull(r.conn, piece); err != nil {
-			return nil
+		if !r.read(piece) {
+			break
 		}
 		if message = message[:len(message)+len(piece)]; len(message) < size {
 			r.partial[tag], r.partialBytes = message, r.partialBytes+size
@@ -88,6 +85,12 @@ func (r *receiver) run() error {
 			r.note(1, r.deliver(message))
 		}
 	}
+	return nil
+}
+
+func (r *receiver) read(all []byte) bool {
+	_, err := io.ReadFull(r.conn, all)
+	return err == nil
 }
 
 // resume returns what has come of a message so far, with room for the rest.
