@@ -120,3 +120,15 @@ func TestConnectionsWithMuchStateMoveFewAtATime(t *testing.T) {
 		t.Errorf("a handoff took %d at first, %d with much state, and %d with little", first, heavy, light)
 	}
 }
+
+func TestCoarseTimersDoNotSlowALargeDrain(t *testing.T) {
+	p, b := OnNotice(epoch, 15*time.Second, 1_000_000), placement.Batch{Conns: Batch}
+	for now := epoch; now.Sub(epoch) <= time.Second; now = now.Add(2 * ms) {
+		for !p.Due(b).After(now) {
+			p.Begin(now, b)
+		}
+	}
+	if p.spent < 200_000 {
+		t.Errorf("%d could begin in the first second", p.spent)
+	}
+}

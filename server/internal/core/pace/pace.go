@@ -33,6 +33,8 @@ const (
 	ForFronts = 2750 * time.Millisecond
 	// catchUp is how much faster it goes to make up for the time that it gave way.
 	catchUp = 1.5
+	// timerSlack is how late a handoff may begin and not delay the next. Several may be due between two wake-ups.
+	timerSlack = 4 * time.Millisecond
 	// lookAhead is the work by which an operation keeps ahead of its latest.
 	lookAhead = 128
 )
@@ -145,7 +147,7 @@ func (p *Pace) Due(b placement.Batch) time.Time {
 func (p *Pace) Begin(now time.Time, b placement.Batch) {
 	p.lanes.begin(b)
 	if p.spent += work(b); p.earliest.rate > 0 {
-		p.next = now.Add(seconds(float64(work(b)) / p.earliest.rate / catchUp))
+		p.next = now.Add(min(max(p.next.Sub(now), -timerSlack), 0) + seconds(float64(work(b)) / p.earliest.rate / catchUp))
 	}
 }
 
