@@ -46,6 +46,12 @@ Spreading over all of it gains little more stall, and a shutdown's five minutes 
 
 Giving way to a burst is not safe by itself: it once lost clients that there was time to move, and a deadline then forbade it. It is allowed again, but only while what is left would fit at 3,300 a second, which a busy host manages.
 
+Two things that a flat-out drain had hidden came to light by reading, and each has a test. A second command's sooner deadline was ignored, which now cost time. And each handoff set the next one's
+time from its own start, so timers of 2 ms held a million to 24,000 a second.
+
+**What it costs.** Servers hear that a drain is waiting for them only once the buckets have gone, so connections that cannot move get less of the notice. And a target takes 1,024 handoffs that the store has yet to confirm,
+which is now about 45,000 connections, and was 130,000.
+
 ## The store, and the end of a drain
 
 A target shared a write among handoffs only while it could see the next one. With two to five lanes over several targets, or a drain that is spread out, it seldom can, and wrote every 25 ms. An Offer now says whether more

@@ -46,7 +46,7 @@ type Pace struct {
 	earliest, latest schedule
 	overdue          schedule // behind this one, it puts time before stall
 
-	lends   bool
+	rushes  bool
 	shelved [2]schedule // earliest and latest, while it does
 
 	total   int
@@ -116,11 +116,11 @@ func SpreadOver(begun time.Time, within time.Duration, total int) *Pace {
 	return &Pace{begun: begun, total: total, earliest: after(0), latest: after(late), overdue: after(late + within/20)}
 }
 
-// Lend makes every handoff due at once, even in a burst, for as long as the gateway lends its buckets.
+// Rush makes every handoff due at once, even in a burst, until it is called off.
 // The operation becomes overdue no sooner, and what is left afterwards keeps its place in the schedule.
-func (p *Pace) Lend(lends bool) {
-	if lends != p.lends {
-		p.lends = lends
+func (p *Pace) Rush(rushes bool) {
+	if rushes != p.rushes {
+		p.rushes = rushes
 		p.earliest, p.latest, p.shelved = p.shelved[0], p.shelved[1], [2]schedule{p.earliest, p.latest}
 	}
 }
@@ -147,7 +147,7 @@ func (p *Pace) Due(b placement.Batch) time.Time {
 func (p *Pace) Begin(now time.Time, b placement.Batch) {
 	p.lanes.begin(b)
 	if p.spent += work(b); p.earliest.rate > 0 {
-		p.next = now.Add(min(max(p.next.Sub(now), -timerSlack), 0) + seconds(float64(work(b)) / p.earliest.rate / catchUp))
+		p.next = now.Add(min(max(p.next.Sub(now), -timerSlack), 0) + seconds(float64(work(b))/p.earliest.rate/catchUp))
 	}
 }
 

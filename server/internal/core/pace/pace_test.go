@@ -12,11 +12,11 @@ func TestWhatALoanLeavesKeepsItsTurn(t *testing.T) {
 	p := SpreadOver(begun, time.Hour, 1000)
 	due := p.Due(batch)
 	for range 2 {
-		if p.Lend(true); !p.Due(batch).Equal(begun) {
+		if p.Rush(true); !p.Due(batch).Equal(begun) {
 			t.Fatalf("a loan is due after %v", p.Due(batch).Sub(begun))
 		}
 	}
-	if p.Lend(false); !p.Due(batch).Equal(due) {
+	if p.Rush(false); !p.Due(batch).Equal(due) {
 		t.Errorf("afterwards it is due after %v, want %v", p.Due(batch).Sub(begun), due.Sub(begun))
 	}
 }

@@ -122,3 +122,21 @@ func TestADrainOnNoticeGivesWayOnlyWithTimeToSpare(t *testing.T) {
 func (*swellingGateway) Arrivals(context.Context, netip.Addr) (Arrivals, error) {
 	return Arrivals{}, nil
 }
+
+func TestADrainUsesNoMoreOfItsNoticeOnceItIsGivenAShorterOne(t *testing.T) {
+	for second, hurries := range map[time.Duration]bool{3 * time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &swellingGateway{begun: time.Now().Add(time.Hour), left: map[steering.Bucket]bool{}}
+			for b := range steering.Bucket(3000) {
+				g.left[b] = true
+			}
+			d := New(t.Context(), g, slog.New(slog.DiscardHandler))
+			op, _ := d.Drain(t.Context(), Request{Deadline: time.Minute, GoingDown: true})
+			time.Sleep(time.Second)
+			_, _ = d.Drain(t.Context(), Request{Deadline: second, GoingDown: true})
+			if err := op.Err(); err != nil || op.Progress().Elapsed < 4*time.Second != hurries {
+				t.Errorf("given %v, it ended after %v: %v", second, op.Progress().Elapsed, err)
+			}
+		})
+	}
+}

@@ -26,6 +26,15 @@ func (op *Operation) giveDeadline(r Request) {
 	op.endUntimed()
 }
 
+// rushIfSooner stops a drain from using time that it no longer has.
+func (op *Operation) rushIfSooner(r Request) {
+	op.mu.Lock()
+	defer op.mu.Unlock()
+	if r.Deadline > 0 && time.Since(op.begun)+r.Deadline < max(op.deadline, op.later.Deadline) {
+		op.rushed.Store(true)
+	}
+}
+
 func (op *Operation) takeDeadline() bool {
 	op.mu.Lock()
 	defer op.mu.Unlock()
@@ -73,7 +82,7 @@ func (op *Operation) awaitOthersWarned(ctx context.Context, work int) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, op.begun.Add(op.atMost(longestWarning, warningShare)))
 	defer cancel()
-	for before, latest := 0, time.Now(); ctx.Err() == nil && time.Since(latest) < warningGap; sleep(ctx, warningGap/10) {
+	for before, latest := 0, time.Now(); ctx.Err() == nil && !op.rushed.Load() && time.Since(latest) < warningGap; sleep(ctx, warningGap/10) {
 		if sources := len(op.sources(op.gateway.Known())); sources > before {
 			before, latest = sources, time.Now()
 		}

@@ -169,6 +169,7 @@ func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
 			op.log.Info("the drain was given a deadline", "by", r.By, "deadline", r.Deadline)
 			op.giveDeadline(r)
 		} else {
+			op.rushIfSooner(r)
 			op.log.Info("the drain was asked for again, and goes on as it was", "by", r.By)
 		}
 	}

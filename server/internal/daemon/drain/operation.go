@@ -50,6 +50,7 @@ type Operation struct {
 	hurried   atomic.Bool // some request for it has a deadline
 	lends     atomic.Bool // the gateway cannot serve a port, so its handoffs are a loan, which has no pace
 	hasLent   atomic.Bool // or they were
+	rushed    atomic.Bool // a later request has a sooner deadline
 	evicting  atomic.Bool // some request lets it evict
 	limited   atomic.Bool // some request lets it give up handshakes
 	outOfTime atomic.Bool // and it can wait for them no longer

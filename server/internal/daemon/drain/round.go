@@ -58,7 +58,7 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 	for shut := true; ; {
 		op.updateCredit(pacer, shut)
 		shut = false
-		pacer.Lend(op.lends.Load())
+		pacer.Rush(op.lends.Load() || op.rushed.Load())
 		var again <-chan time.Time
 		var stop <-chan struct{}
 		if more := ctx.Err() == nil && plan.remains() && (op.cutOff == nil || op.isLastChance()); !more && running == 0 {
