@@ -90,7 +90,7 @@ func (d *dumping) run(p *pool, dump func(i int) handoff.Result) {
 		order[i], users[i] = i, s.user
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(users[a], users[b]) })
-	forEach[handoff.Dump](p, len(order), func(at int) uint32 { return users[order[at]] }, func(at int) { d.one(order[at], dump) })
+	forEach[handoff.Dump](p, len(order), socketsPerRun, func(at int) uint32 { return users[order[at]] }, func(at int) { d.one(order[at], dump) })
 }
 
 // one begins nothing after the end, when the socket may be running again.

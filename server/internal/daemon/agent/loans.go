@@ -66,7 +66,7 @@ func (l *loop) restore(a handoff.Restore) {
 	l.background.Go(func() {
 		sockets := make([]*socket, len(a.Conns))
 		results := make([]handoff.Result, len(a.Conns))
-		forEach[handoff.Restore](&l.background, len(sockets), unshared, func(i int) {
+		forEach[handoff.Restore](&l.background, len(sockets), restoresPerRun, unshared, func(i int) {
 			s, err := l.ops.restore(a.Conns[i], now()-dumped, rootServes[portOf(a.Conns[i])])
 			sockets[i], results[i] = s, restored(s, err)
 		})

@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// socketsPerRun is a millisecond of repair, or less.
-	socketsPerRun = 32
-	maxIdle       = 32
+	// So many sockets take a goroutine over half a millisecond, beside which waking another costs little.
+	restoresPerRun, socketsPerRun = 16, 32
+
+	maxIdle = 32
 )
 
 // A pool has lasting goroutines, each of which does one step of a handoff's work in the kernel, for all its sockets.
@@ -66,10 +67,10 @@ func (p *pool) stop() {
 
 // share deals n sockets out evenly, to this goroutine and as many others as keep a big handoff's freeze little longer
 // than a small one's. None has two users' sockets, since any of them can hold it up.
-func (p *pool) share(n int, user func(i int) uint32, run func(from, to int)) {
+func (p *pool) share(n, perRun int, user func(i int) uint32, run func(from, to int)) {
 	var others sync.WaitGroup
 	defer others.Wait()
-	count := max((n+socketsPerRun-1)/socketsPerRun, 1)
+	count := max((n+perRun-1)/perRun, 1)
 	for next, most := 0, (n+count-1)/count; next < n; {
 		from, to := next, next+1
 		for to < min(from+most, n) && user(to) == user(from) {
@@ -85,8 +86,8 @@ func (p *pool) share(n int, user func(i int) uint32, run func(from, to int)) {
 }
 
 // forEach is [pool.share] for a job that takes one socket of an action.
-func forEach[A handoff.Action](p *pool, n int, user func(i int) uint32, job func(i int)) {
-	p.share(n, user, func(from, to int) {
+func forEach[A handoff.Action](p *pool, n, perRun int, user func(i int) uint32, job func(i int)) {
+	p.share(n, perRun, user, func(from, to int) {
 		for i := from; i < to; i++ {
 			job(i)
 			progress[A](i+1, n)

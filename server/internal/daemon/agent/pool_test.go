@@ -34,7 +34,7 @@ func TestAPoolSharesSocketsEvenlyAndKeepsUsersApart(t *testing.T) {
 		var p pool
 		var mu sync.Mutex
 		var ends []int
-		p.share(c.sockets, func(i int) uint32 { return uint32(min(i/c.firstUsers, 1)) }, func(_, to int) {
+		p.share(c.sockets, 32, func(i int) uint32 { return uint32(min(i/c.firstUsers, 1)) }, func(_, to int) {
 			mu.Lock()
 			defer mu.Unlock()
 			ends = append(ends, to)
@@ -50,7 +50,7 @@ func TestOneUsersSocketHoldsUpNoOthers(*testing.T) {
 	users := []uint32{1, 1, 2, 2, 3}
 	var others sync.WaitGroup
 	others.Add(3)
-	new(pool).share(len(users), func(i int) uint32 { return users[i] }, func(from, to int) {
+	new(pool).share(len(users), socketsPerRun, func(i int) uint32 { return users[i] }, func(from, to int) {
 		for _, user := range users[from:to] {
 			if user == 1 {
 				others.Wait()

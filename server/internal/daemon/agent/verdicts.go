@@ -96,7 +96,7 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 			}
 		}
 		user := func(i int) uint32 { return all[i].user() }
-		withPatience(settlePatience, func() { l.background.share(len(all), user, settleRun) }, func(unfinished <-chan struct{}) {
+		withPatience(settlePatience, func() { l.background.share(len(all), socketsPerRun, user, settleRun) }, func(unfinished <-chan struct{}) {
 			if unfinished != nil && !l.leaveOverdue(id, all, settled) {
 				<-unfinished
 			}
