@@ -102,6 +102,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A handoff's messages go on streams](streams.md)
 - [Chaos, made strict again](stricter-chaos.md)
 - [Testing that Relay fails static](testing-fail-static.md)
+- [The middle of a handoff: flat snapshots, one event, and a pool](the-middle-of-a-handoff.md)
 - [How many handoffs run at once](the-window.md)
 - [How a Tidewater subscriber resumes](tidewater-resume.md)
 - [Our own record layer behind crypto/tls](tls-record-layer.md)
