@@ -450,6 +450,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A stale read emptied the store, and a bumped backup did not](etcd-stale-reads-and-bumped-backups.md)
 - [Tests that failed only sometimes](flaky-tests.md)
 - [Longer batches halved a serial publisher's rate](longer-batches-halved-a-publisher.md)
+- [An agent with no descriptor left could publish nothing](no-descriptor-for-the-memo.md)
 - [A parked handler's `Ready` was called without cause during a move](parked-needless-ready.md)
 - [A tuple is reserved for the handshake that is waited for](reserved-tuples.md)
 - [A reset after both FINs, with no move](reset-after-late-data.md)

@@ -41,6 +41,7 @@ func (n *node) WriteMemo(v any) error {
 	if err != nil {
 		return err
 	}
+	_ = n.memo.Swap(nil).Close() // a daemon that has run out of descriptors could otherwise publish nothing
 	m, err := ebpf.NewMap(&ebpf.MapSpec{
 		Name: memoName, Type: ebpf.Array, KeySize: 4, ValueSize: uint32(len(text)), MaxEntries: 1,
 		Contents: []ebpf.MapKV{{Key: uint32(0), Value: text}},
@@ -48,7 +49,7 @@ func (n *node) WriteMemo(v any) error {
 	if err != nil {
 		return fmt.Errorf("make a memo: %w", err)
 	}
-	defer m.Close()
+	n.memo.Store(m)
 	draft := filepath.Join(n.dir, memoName+draftSuffix)
 	if err := errors.Join(os.RemoveAll(draft), m.Pin(draft)); err != nil {
 		return fmt.Errorf("pin a memo: %w", err)

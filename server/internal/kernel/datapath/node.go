@@ -26,6 +26,7 @@ type node struct {
 	counters     *ebpf.Map
 	counterNames []btf.EnumValue
 	keys         keyring
+	memo         atomic.Pointer[ebpf.Map] // open only to keep a descriptor for the next
 
 	closing  sync.RWMutex
 	releases []func() error // nil once it is closed
@@ -146,7 +147,7 @@ func (n *node) onClose(release func() error) { n.releases = append(n.releases, r
 func (n *node) Close() error {
 	n.closing.Lock()
 	defer n.closing.Unlock()
-	var err error
+	err := n.memo.Swap(nil).Close()
 	for _, release := range slices.Backward(n.releases) {
 		err = errors.Join(err, release())
 	}
