@@ -67,7 +67,7 @@ func (l *Lab) Promote(name string, role Role) error {
 func (n node) issueCertificate(authority *pki.Authority, lifetime time.Duration) error {
 	var roles fleet.Roles
 	for _, played := range n.roles() {
-		role, _ := fleet.ParseRoles(string(played)) // the backbone has none
+		role, _ := fleet.ParseRoles(played) // the backbone has none
 		roles |= role
 	}
 	return authority.IssueFor(lifetime, roles, n.certDir(), n.name, n.port.Addrs()...)

@@ -35,7 +35,7 @@ func RolesIn(cert *x509.Certificate) (roles fleet.Roles) {
 type Rules struct {
 	// NeedRoles ends the upgrade from a release that had none. Until then, a certificate with no role has them all.
 	NeedRoles bool
-	Revoked   []fleet.Revocation
+	Revoked   fleet.Revocations
 }
 
 // Heed adds to the rules by which id judges others, and reports whether that was news. It never
@@ -44,19 +44,8 @@ func (id *Identity) Heed(more Rules) (news bool) {
 	id.heeding.Lock()
 	defer id.heeding.Unlock()
 	was := id.Rules()
-	rules := Rules{was.NeedRoles || more.NeedRoles, slices.Clip(was.Revoked)}
-	if !slices.Equal(was.Revoked, more.Revoked) {
-		known := map[fleet.Revocation]bool{}
-		for _, r := range was.Revoked {
-			known[r] = true
-		}
-		for _, r := range more.Revoked {
-			if !known[r] {
-				rules.Revoked = append(rules.Revoked, r)
-			}
-		}
-	}
-	if news = rules.NeedRoles != was.NeedRoles || len(rules.Revoked) > len(was.Revoked); news {
+	rules := Rules{was.NeedRoles || more.NeedRoles, was.Revoked.With(more.Revoked...)}
+	if news = rules.NeedRoles != was.NeedRoles || !slices.Equal(rules.Revoked, was.Revoked); news {
 		id.rules.Store(&rules)
 	}
 	return news

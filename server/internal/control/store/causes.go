@@ -27,7 +27,9 @@ func noteCause(ctx context.Context, method string, req, reply any, conn *grpc.Cl
 	err := invoke(ctx, method, req, reply, conn, opts...)
 	if cause, wanted := ctx.Value(causeKey{}).(*string); wanted && err != nil {
 		if _, why, found := strings.Cut(status.Convert(err).Message(), "connection error: desc = "); found {
-			*cause = strings.Trim(why, `"`)
+			if *cause = strings.Trim(why, `"`); strings.HasSuffix(*cause, "remote error: tls: bad certificate") {
+				*cause += "; it may have been revoked, or lack a role"
+			}
 		}
 	}
 	return err

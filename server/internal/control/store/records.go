@@ -50,7 +50,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 	m.Gateways, m.Fronts, m.Removed = slices.Clone(m.Gateways), slices.Clone(m.Fronts), slices.Clone(m.Removed)
 	m.Gone, m.Buried, m.Commits = slices.Clone(m.Gone), slices.Clone(m.Buried), slices.Clone(m.Commits)
 	m.FormerFronts, m.Ended, m.Missed = slices.Clone(m.FormerFronts), slices.Clone(m.Ended), slices.Clone(m.Missed)
-	m.Revoked = slices.Clip(m.Revoked)
+	var revoked []fleet.Revocation
 	for _, kv := range kvs {
 		if name, ok := strings.CutPrefix(string(kv.Key), gatewaysPrefix); ok {
 			m.Gateways, err = withRecord(m.Gateways, fleet.Gateway{Name: name}, kv.Value, func(g fleet.Gateway) string { return g.Name })
@@ -72,7 +72,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 		} else if strings.HasPrefix(string(kv.Key), commitsPrefix) {
 			m.Commits, err = withCommit(m.Commits, kv)
 		} else if strings.HasPrefix(string(kv.Key), revokedPrefix) {
-			m.Revoked, err = withRevocation(m.Revoked, kv.Value)
+			revoked, err = withRevocation(revoked, kv.Value)
 		} else if strings.HasPrefix(string(kv.Key), keysPrefix) {
 			m.Keys, err = withKeys(m.Keys, kv.Value)
 		} else if strings.HasPrefix(string(kv.Key), egressPrefix) {
@@ -88,6 +88,7 @@ func withMembers(m fleet.Members, kvs []*mvccpb.KeyValue) (_ fleet.Members, err 
 			return m, fmt.Errorf("%s: %w", kv.Key, err)
 		}
 	}
+	m.Revoked = m.Revoked.With(revoked...)
 	return m, nil
 }
 

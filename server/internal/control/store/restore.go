@@ -162,7 +162,9 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 	}
 	ops = append(ops, putEnded(m, stored)...)
 	ops = append(ops, putCommits(remembered.Commits)...)
-	ops = append(ops, putRevoked(slices.DeleteFunc(slices.Clone(remembered.Revoked), func(r fleet.Revocation) bool { return slices.Contains(stored.Revoked, r) })...)...)
+	if !slices.Equal(stored.Revoked.With(remembered.Revoked...), stored.Revoked) {
+		ops = append(ops, putRevoked(remembered.Revoked...)...)
+	}
 	ops = append(ops, putEgress(remembered.Egress)...)
 	if remembered.Keys.Serial > stored.Keys.Serial {
 		ops = append(ops, putKeys(remembered.Keys)...)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
+	"net/url"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -18,26 +18,30 @@ import (
 
 // Revoke stores a revocation. Every daemon and door that can reach the store heeds it within seconds.
 func (s *Store) Revoke(ctx context.Context, r fleet.Revocation) error {
-	_, err := s.txn(ctx, nil, putRevoked(r)...)
+	earlier := clientv3.OpDelete(revokedKey(fleet.Revocation{Holder: r.Holder, Roles: r.Roles}), clientv3.WithRange(revokedKey(r)))
+	_, err := s.txn(ctx, nil, append(putRevoked(r), earlier)...)
 	return err
+}
+
+func revokedKey(r fleet.Revocation) string {
+	return fmt.Sprintf("%s%s@%d@%012d", revokedPrefix, url.QueryEscape(r.Holder), r.Roles, r.At)
 }
 
 func putRevoked(all ...fleet.Revocation) (ops []clientv3.Op) {
 	for _, r := range all {
-		ops = append(ops, putJSON(fmt.Sprintf("%s%d/%d/%s", revokedPrefix, r.At, r.Roles, r.Holder), r))
+		ops = append(ops, putJSON(revokedKey(r), r))
 	}
 	return ops
 }
 
-// withRevocation adds one. Only a wipe deletes them, and no daemon forgets one for that.
+// withRevocation ignores a deletion, which comes with a later one, or with a wipe.
 func withRevocation(all []fleet.Revocation, value []byte) ([]fleet.Revocation, error) {
-	var r fleet.Revocation
 	if len(value) == 0 {
 		return all, nil
-	} else if err := json.Unmarshal(value, &r); err != nil || slices.Contains(all, r) {
-		return all, err
 	}
-	return append(all, r), nil
+	var r fleet.Revocation
+	err := json.Unmarshal(value, &r)
+	return append(all, r), err
 }
 
 func rulesOf(m fleet.Members) pki.Rules {

@@ -42,7 +42,7 @@ type rule struct {
 	key    string
 	roles  fleet.Roles
 	may    func(Writer, write) bool
-	leased bool // a lease is a deletion for later
+	leased bool // it must then have a lease, and otherwise none, since that is a deletion for later
 }
 
 const nodes = fleet.GatewayRole | fleet.FrontRole
@@ -131,7 +131,7 @@ func (w Writer) firstRefused(ops []*pb.RequestOp) string {
 		c.name = c.key[len(r.key):]
 		// Only a log of changes is deleted as a range.
 		inRange := end == "" || r.key == changesPrefix && strings.Count(c.name, "/") == 2 && end == clientv3.GetPrefixRangeEnd(c.key)
-		if !inRange || put.GetIgnoreValue() || put.GetLease() != 0 && !r.leased || !w.Roles.HasAny(r.roles) || !r.may(w, c) {
+		if !inRange || put.GetIgnoreValue() || put != nil && (put.Lease != 0) != r.leased || !w.Roles.HasAny(r.roles) || !r.may(w, c) {
 			return c.key
 		}
 	}
@@ -196,7 +196,8 @@ func (w Writer) mayEditGateway(c write) bool {
 
 func (w Writer) mayEditFront(c write) bool {
 	var is fleet.Front
-	return namesNoOther(frontsPrefix)(w, c) && (c.delete || json.Unmarshal(c.value, &is) == nil && is.Name == c.name && w.has(is.Addr))
+	return namesNoOther(frontsPrefix)(w, c) && (c.delete || json.Unmarshal(c.value, &is) == nil && is.Name == c.name && w.has(is.Addr) &&
+		slices.Contains(c.beside, enrolledPrefix+enrolment(is))) // or whoever remembers it could take the store for a backup
 }
 
 func (w Writer) mayEnrol(c write) bool {

@@ -22,7 +22,7 @@
 //	/relay/steering/members/former/ADDR/N      the front there was removed when its key had serial N
 //	/relay/steering/members/ended/GENERATION   it came before this one
 //	/relay/steering/members/missed/ADDR        an operator has drained that host, whose disk may lack the order
-//	/relay/steering/members/revoked/AT/...     certificates that count for less than they claim
+//	/relay/steering/members/revoked/HOLDER@... certificates that count for less than they claim
 //	/relay/steering/members/keys/SERIAL        those that sign the signals; the highest counts
 //	/relay/steering/holdings/ADDR/INCARNATION  their base, written by that incarnation; a planner may add inherited claims
 //	/relay/changes/ADDR/INCARNATION/N          what it has changed since

@@ -108,8 +108,8 @@ type Members struct {
 	// Commits were left by drains for targets that were away. They are here since
 	// every daemon remembers the members, and gives them back to a store that has lost them.
 	Commits []steering.Commit `json:",omitempty"`
-	// Revoked are in no order.
-	Revoked []Revocation `json:",omitempty"`
+	// Revoked says which certificates count for less than they claim.
+	Revoked Revocations `json:",omitempty"`
 	// Keys sign the signals.
 	Keys steering.Keys `json:",omitzero"`
 	// Egress has the addresses that the fleet has gained since it began.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,4 +54,28 @@ type Revocation struct {
 	Holder string // an address, or the name in a certificate
 	Roles  Roles
 	At     int64 // in Unix seconds
+}
+
+// Revocations are in order, and have only the latest for each holder and set of roles.
+type Revocations []Revocation
+
+// With returns them with some more, and leaves all as it is.
+func (all Revocations) With(more ...Revocation) Revocations {
+	copied := false
+	for _, r := range more {
+		i, found := slices.BinarySearchFunc(all, r, func(a, b Revocation) int {
+			return cmp.Or(strings.Compare(a.Holder, b.Holder), cmp.Compare(a.Roles, b.Roles))
+		})
+		if found && all[i].At >= r.At {
+			continue
+		} else if !copied {
+			all, copied = slices.Clone(all), true
+		}
+		if found {
+			all[i] = r
+		} else {
+			all = slices.Insert(all, i, r)
+		}
+	}
+	return all
 }

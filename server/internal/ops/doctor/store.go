@@ -71,7 +71,7 @@ func (e *exam) askMember(addr string, cluster *uint64) Finding {
 	if errors.Is(err, store.ErrFull) {
 		return fail(addr+" is out of space, and takes no writes", "'relay store' clears that once it has room; with your own etcd, compact and defragment it, and run 'etcdctl alarm disarm'")
 	} else if errors.Is(err, store.ErrUnreachable) {
-		return fail(addr+" listens, but gives no answer to a write", "bring back a majority of the stores, and see that their ca.pem has this host's authority")
+		return fail(addr+" listens, but gives no answer to a write", "bring back a majority of the stores, and see that their ca.pem has this host's authority, and that this certificate has a role and is not revoked")
 	}
 	return ok("")
 }

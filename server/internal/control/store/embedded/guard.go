@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -50,6 +51,9 @@ var forNodes = []string{
 	"/etcdserverpb.Lease/LeaseGrant", "/etcdserverpb.Lease/LeaseKeepAlive",
 	"/etcdserverpb.Cluster/MemberList", "/etcdserverpb.Maintenance/Status",
 }
+
+// longestLease, in seconds, keeps a sign of life from outlasting the certificate that gave it.
+const longestLease = 60
 
 // dial connects to etcd for the holder of cert, until forget is called.
 func (g *guard) dial(addr string, cert *x509.Certificate) (etcd net.Conn, forget func(), err error) {
@@ -100,6 +104,9 @@ func (g *guard) call(ctx context.Context, request any, info *grpc.UnaryServerInf
 	cert, err := g.admit(ctx, info.FullMethod)
 	if err != nil {
 		return nil, err
+	}
+	if grant, ok := request.(*pb.LeaseGrantRequest); ok && cert != nil && grant.TTL > longestLease {
+		return nil, g.refuse(cert, fmt.Errorf("a node's lease lasts at most %d s", longestLease))
 	}
 	txn, isTxn := request.(*pb.TxnRequest)
 	if put, ok := request.(*pb.PutRequest); ok {
