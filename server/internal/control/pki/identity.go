@@ -12,7 +12,6 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -26,8 +25,7 @@ type Identity struct {
 	peers   peers
 	changed chan struct{}
 
-	heeding sync.Mutex
-	rules   atomic.Pointer[Rules]
+	rules atomic.Pointer[Rules]
 }
 
 // Load reads the identity in dir.

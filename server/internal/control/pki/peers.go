@@ -48,17 +48,25 @@ func (id *Identity) admit(conn net.Conn, roles fleet.Roles) func(tls.ConnectionS
 }
 
 func (id *Identity) review() {
-	roots, rules := id.roots.current(), id.rules.Load()
 	id.peers.mu.Lock()
 	defer id.peers.mu.Unlock()
+	id.hangUp()
+	if id.peers.open = slices.DeleteFunc(id.peers.open, (*peer).closed); len(id.peers.open) > 0 {
+		time.AfterFunc(reviewEvery, id.review)
+	}
+}
+
+// hangUp ends the connections that would not be admitted as they were. One whose certificate has been renewed meanwhile comes back with that.
+func (id *Identity) hangUp() {
+	if len(id.peers.open) == 0 {
+		return
+	}
+	roots, rules := id.roots.current(), id.rules.Load()
 	for _, p := range id.peers.open {
 		if p.checkedRoots != roots && !p.trustedBy(roots) || p.checkedRules != rules && id.Roles(p.chains[0][0]) != p.roles {
 			p.conn.Close()
 		}
 		p.checkedRoots, p.checkedRules = roots, rules
-	}
-	if id.peers.open = slices.DeleteFunc(id.peers.open, (*peer).closed); len(id.peers.open) > 0 {
-		time.AfterFunc(reviewEvery, id.review)
 	}
 }
 

@@ -39,14 +39,15 @@ type Rules struct {
 }
 
 // Heed adds to the rules by which id judges others, and reports whether that was news. It never
-// forgets one, so a stale memory does no harm. Connections that they rule out end within a second.
+// forgets one, so a stale memory does no harm. Connections that they rule out end at once.
 func (id *Identity) Heed(more Rules) (news bool) {
-	id.heeding.Lock()
-	defer id.heeding.Unlock()
+	id.peers.mu.Lock()
+	defer id.peers.mu.Unlock()
 	was := id.Rules()
 	rules := Rules{was.NeedRoles || more.NeedRoles, was.Revoked.With(more.Revoked...)}
 	if news = rules.NeedRoles != was.NeedRoles || !slices.Equal(rules.Revoked, was.Revoked); news {
 		id.rules.Store(&rules)
+		id.hangUp()
 	}
 	return news
 }

@@ -54,13 +54,17 @@ func (c *Client) confirmKeys(ctx context.Context, m fleet.Members) error {
 	m.Gateways = slices.DeleteFunc(slices.Clone(m.Gateways), func(g fleet.Gateway) bool {
 		return g.Life != fleet.Alive || g.Incarnation == fleet.NeverBooted || g.Mode == fleet.Drained && g.Down()
 	})
-	m.Fronts = slices.DeleteFunc(slices.Clone(m.Fronts), func(f fleet.Front) bool {
-		if f.Mode != fleet.Drained {
-			return false
+	asked := make([]fleet.Front, len(m.Fronts))
+	_ = each(m.Fronts, len(m.Fronts)+1, func(i int, f fleet.Front) (err error) {
+		if f.Mode == fleet.Drained {
+			_, err = c.AskFront(ctx, f)
 		}
-		_, err := c.AskFront(ctx, f)
-		return err != nil
+		if err == nil {
+			asked[i] = f
+		}
+		return nil
 	})
+	m.Fronts = slices.DeleteFunc(asked, func(f fleet.Front) bool { return f.Name == "" })
 	behind := c.daemonsBehind(ctx, m, func(b *wire.Build) string {
 		if b.GetKeySerial() != m.Keys.Serial {
 			return "has yet to read it from the store"

@@ -77,8 +77,8 @@ func (g *guard) options() []grpc.ServerOption {
 func (g *guard) admit(ctx context.Context, method string) (*x509.Certificate, error) {
 	from, _ := peer.FromContext(ctx)
 	found, known := g.callers.Load(from.Addr.String())
-	if !known {
-		return nil, status.Error(codes.Unavailable, "the connection has not come through a door, or has been closed")
+	if !known || g.id.Roles(found.(*x509.Certificate)) == 0 { // the caller may have a newer certificate for its next
+		return nil, status.Error(codes.Unavailable, "the door has closed this connection")
 	}
 	cert, allowed := found.(*x509.Certificate), fleet.OperatorRole
 	if g.isTrusted(cert) {
