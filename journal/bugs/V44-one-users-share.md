@@ -16,3 +16,12 @@ We had thought that an honest service could meet any useful bound. But it holds 
 
 **Open.** That is V44b, and `TestTwoUsersLeaveTheAgentSomeDescriptors` is expected to fail.
 V44c is older: a user's old and new workers share its 512 links, so a replacement may get none. `TestAServiceThatHasAllItsLinksCanBeReplaced` is expected to fail.
+
+## V44b and V44c: several users, and many links
+
+Two users could each hold half of the agent's descriptors, and a user had 512 links whatever the limit.
+
+A fixed share for each user, and only as many users as fit, admits one user under a limit of 20,000, or else shrinks every handoff. So a user may take four fifths of what the others have left, as a switch shares its buffers.
+Under that limit a lone user gets 9,000, and can be asked for 7,500. The agent keeps its loans and a sixteenth.
+
+A link is charged one descriptor. Links may take only a quarter of a user's largest share, since otherwise a user's last listener would end the handoffs of all its others.

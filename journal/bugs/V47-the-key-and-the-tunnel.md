@@ -7,3 +7,5 @@
 **No fix was built.** It takes a second key with a way to replace it, and a new version of the tunnel.
 
 **Test,** which is expected to fail: `TestAStrangerCannotTunnelInAFrontsName`.
+
+The key can now be changed: see [the decision](../decisions/revoking-and-rekeying.md). The tunnel still has no tag.

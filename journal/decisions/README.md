@@ -86,6 +86,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A move earns its speed by receipts](receipts.md)
 - [Dump and restore: what goes where](repair.md)
 - [Repair in the agent, or in the worker](repair-in-worker.md)
+- [Revoking a certificate, and changing the key of the signals](revoking-and-rekeying.md)
+- [Roles, and a door that reads what it lets in](roles-and-the-stores-door.md)
 - [Rolling a fleet](roll.md)
 - [The router](router.md)
 - [A scope and a barrier](scope-and-barrier.md)

@@ -121,10 +121,8 @@ func (g *guard) call(ctx context.Context, request any, info *grpc.UnaryServerInf
 	}
 	now := view{ctx: ctx, server: server}
 	w := store.Writer{Roles: g.id.Roles(cert), Addrs: addrsIn(cert), Read: now.read}
-	if !g.id.Rules().NeedRoles && !store.RulesIn(now.read).NeedRoles { // an older build could not tell a refusal from a fault
-		return handle(ctx, request)
-	}
-	if w.Check(txn.Success, txn.Failure) == nil && now.err == nil {
+	// Until the fleet is raised, a daemon may be too old to tell a refusal from a fault.
+	if (w.Check(txn.Success, txn.Failure) == nil || !g.id.Rules().NeedRoles && !store.RulesIn(now.read).NeedRoles) && now.err == nil {
 		return handle(ctx, request)
 	}
 
