@@ -24,7 +24,7 @@ func (e *exam) checkRenewal() Finding {
 			}
 			shown, trusted := e.askIdentity(daemon)
 			// Another name is another directory's, and so is all of an etcd that the operator runs.
-			if shown == nil || shown.Subject.String() != e.id.Certificate().Subject.String() {
+			if shown == nil || shown.Subject.CommonName != e.id.Certificate().Subject.CommonName {
 				continue
 			}
 			asked++
