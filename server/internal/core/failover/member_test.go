@@ -27,6 +27,7 @@ type member struct {
 	recordWrite failover.Write // the last that changed that
 	paused      bool           // the store answers nothing
 	whileAsking func()
+	unanswered  bool // no planner takes its questions
 	joins       int
 	planner     *failover.Planner
 	dealt       bool // since its last Join
@@ -104,7 +105,9 @@ func (m *member) answer(request failover.Request) failover.Input {
 		m.seen, m.dealt = *record, false
 		return failover.Joined{Gateway: m.seen, Holdings: m.store.Holdings[1]}
 	case failover.Review:
-		if m.whileAsking != nil {
+		if m.unanswered {
+			return failover.Failed{}
+		} else if m.whileAsking != nil {
 			m.whileAsking()
 		}
 		return m.plan(r).Answers[0]

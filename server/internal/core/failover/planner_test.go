@@ -98,6 +98,29 @@ func TestAGatewayIsNotToldOfAShareThatHasBeenDealtAgain(t *testing.T) {
 	}
 }
 
+func TestASuccessorTakesItsShareThoughNoPlannerAnswers(t *testing.T) {
+	m := newMember(t, 1)
+	m.store.Holdings[1].Inherited, m.dealt, m.unanswered = []steering.Claim{{Epoch: 2}}, true, true
+	m.run(time.Second)
+	m.expect(steering.Route{Kind: steering.Local, Epoch: 2, Quiet: true})
+}
+
+// It would drop its claim, and if that share then failed to be stored, no census would show that the bucket needs one.
+func TestASourceHearsOfItsTargetsDeathOnlyWithItsShare(t *testing.T) {
+	c := placement.Census{Members: gateways(2), Holdings: []steering.Holdings{
+		{Owner: gw(1), Claims: []steering.Claim{{Epoch: 1}}, Intents: []steering.Intent{{Claim: steering.Claim{Epoch: 2}, Target: gw(2), Committed: true}}},
+	}}
+	c.Members.Gateways[1].Life = fleet.Dead
+	for want := range 2 {
+		plan := failover.NewPlanner(placement.Daemon{}).Read(0, 1).Plan(c, 1, []failover.Review{{Self: gw(1), Partners: []steering.Peer{gw(2)}}})
+		if a := plan.Answers[0]; len(a.Dead) != want || len(a.Inherited) != want || len(plan.Shares) == want {
+			t.Fatalf("it is told %+v", a)
+		} else if want == 0 {
+			c.Holdings[0].Inherited = plan.Shares[0].Claims
+		}
+	}
+}
+
 // The offer's source has lost the bucket, and its intent has gone from the store.
 func TestAReturningGatewayAsksAgainAboutABucketThatCameUpAfterItsQuestion(t *testing.T) {
 	m := newMember(t, 1)
