@@ -45,7 +45,9 @@ const slowHandshake = 10 * time.Second
 
 // noteGreeting follows a SYN-ACK. A client's time counts from its own first.
 func (h *host) noteGreeting(c *conn) {
-	if h.doomed && c.home == nil {
+	// A store may lose a death that a front remembers, and let that gateway join again. It is still declared dead.
+	refuses := func(f *front) bool { return f.refused[h.addr] == h.self || slices.Contains(f.barred, h.self) }
+	if (h.doomed || h.wasBlamed && slices.ContainsFunc(h.fronts, refuses)) && c.home == nil {
 		c.excuse("a stale front sent its SYN to a gateway that is declared dead")
 	}
 	if c.greeters = append(c.greeters, h); len(c.greeters) > 1 || c.ghost {
