@@ -5,6 +5,7 @@ package workerlink
 import (
 	"bufio"
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -44,7 +45,7 @@ func lines(b *Batch) (all []string) {
 	for e, leg := range inOrder(b.Entries) {
 		cargo, _ := proto.Marshal(e.Cargo)
 		all = append(all, fmt.Sprintln(b.Step, b.Flags, b.Handoff, leg, e.Socket, e.HasFD, e.Declined, e.Reason, e.Epoch,
-			e.Client, e.Service, e.GroupService, cargo, e.Ticket))
+			e.Client, e.Service, e.GroupService, hex.EncodeToString(cargo), hex.EncodeToString(e.Ticket)))
 	}
 	return all
 }
@@ -229,23 +230,24 @@ func FuzzBatches(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, b := range decodeAll(t, input) {
 			var q queue
-			if q.addFlat(b) != nil || slices.ContainsFunc(lines(b), func(l string) bool { return bytes.ContainsRune([]byte(l), '%') }) {
-				continue // only messages can say this, or give an address a zone
+			if q.addFlat(b) != nil || needsMessages(b) {
+				continue
 			}
 			var got []string
 			for _, again := range decodeAll(t, q.bytes) {
 				got = append(got, lines(again)...)
 			}
-			if !slices.Equal(got, lines(b)) && !hasSocketZero(b) {
+			if !slices.Equal(got, lines(b)) {
 				t.Fatalf("%v came back as %v", lines(b), got)
 			}
 		}
 	})
 }
 
-func hasSocketZero(b *Batch) bool {
+// needsMessages reports whether b has what no frame can say.
+func needsMessages(b *Batch) bool {
 	for e := range inOrder(b.Entries) {
-		if e.Socket == 0 {
+		if e.Socket == 0 || e.Client.Addr().Zone()+e.Service.Addr().Zone()+e.GroupService.Addr().Zone() != "" {
 			return true
 		}
 	}
