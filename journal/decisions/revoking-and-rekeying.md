@@ -19,6 +19,8 @@ Dropping revocations after a year was considered, and rejected, since another au
 
 Connections were at first reviewed once a second. In the upgrade test, that second gave every daemon refusals on connections that it had opened before its renewal. They now end at once, and come back with the new certificate.
 
+The door at first read the rules twice a second. A later run of that test then got in with an old certificate just after `raise-version` had returned. Now the door looks at the members' stamp before every call.
+
 ## The key
 
 The steps are in `steering.Keys`. The store keeps each under its serial, and the highest counts, so a stale memory undoes none. The kernel has two slots and an index, and the daemon changes one of the three at a time.

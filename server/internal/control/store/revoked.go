@@ -51,6 +51,14 @@ func rulesOf(m fleet.Members) pki.Rules {
 // Heed has the connection's identity judge certificates as those members do. Reading, following or reminding the store does that too.
 func (c *connection) Heed(m fleet.Members) { c.id.Heed(rulesOf(m)) }
 
+// StampIn returns that of a store's members, which changes whenever its rules do.
+func StampIn(read func(key, end string) []*mvccpb.KeyValue) Stamp {
+	for _, kv := range read(membersStampKey, "") {
+		return stampOf(kv)
+	}
+	return Stamp{}
+}
+
 // RulesIn returns the rules that a store has, for its door. read is as in a [Writer].
 func RulesIn(read func(key, end string) []*mvccpb.KeyValue) pki.Rules {
 	w := Writer{Read: read}

@@ -209,7 +209,7 @@ func (m *member) live(ctx context.Context) error {
 	offering.Go(func() { m.offerSalvage(ctx) })
 	offering.Go(func() { tendSpace(ctx, etcd.Server, m.Log) })
 	offering.Go(func() { tendCorruption(ctx, etcd.Server, m.Log) })
-	offering.Go(func() { m.tendRules(ctx, etcd.Server) })
+	offering.Go(func() { m.tendRules(ctx) })
 	offering.Go(func() { m.noteZone(ctx, etcd.Server) })
 	return m.tend(ctx, etcd)
 }

@@ -36,6 +36,9 @@ type guard struct {
 	callers  sync.Map // a socket's name to its *x509.Certificate
 	server   atomic.Pointer[etcdserver.EtcdServer]
 	refusals rate.Sometimes
+
+	heeding sync.Mutex
+	heeded  store.Stamp // of the members, when the rules were last read
 }
 
 // isTrusted reports whether a caller may do anything. A member has the disk in any case.
@@ -75,6 +78,7 @@ func (g *guard) options() []grpc.ServerOption {
 
 // admit returns the caller's certificate, if its writes must be checked.
 func (g *guard) admit(ctx context.Context, method string) (*x509.Certificate, error) {
+	g.heedStore(ctx)
 	from, _ := peer.FromContext(ctx)
 	found, known := g.callers.Load(from.Addr.String())
 	if !known || g.id.Roles(found.(*x509.Certificate)) == 0 { // the caller may have a newer certificate for its next
@@ -122,7 +126,7 @@ func (g *guard) call(ctx context.Context, request any, info *grpc.UnaryServerInf
 	now := view{ctx: ctx, server: server}
 	w := store.Writer{Roles: g.id.Roles(cert), Addrs: addrsIn(cert), Read: now.read}
 	// Until the fleet is raised, a daemon may be too old to tell a refusal from a fault.
-	if (w.Check(txn.Success, txn.Failure) == nil || !g.id.Rules().NeedRoles && !store.RulesIn(now.read).NeedRoles) && now.err == nil {
+	if (w.Check(txn.Success, txn.Failure) == nil || !g.id.Rules().NeedRoles) && now.err == nil {
 		return handle(ctx, request)
 	}
 

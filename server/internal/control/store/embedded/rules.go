@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
-
-	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/control/pki"
@@ -31,22 +30,42 @@ func (m *member) recallRules() error {
 	return nil
 }
 
-// tendRules keeps the doors up with the store, until ctx ends.
-func (m *member) tendRules(ctx context.Context, server *etcdserver.EtcdServer) {
-	for unsaved := false; ; {
-		if unsaved = m.identity.Heed(store.RulesIn((&view{ctx: ctx, server: server}).read)) || unsaved; unsaved {
-			text, err := json.Marshal(m.identity.Rules())
+// heedStore comes before every call, so that a certificate stops working as soon as this member has the write that ends it.
+func (g *guard) heedStore(ctx context.Context) {
+	now := view{ctx: context.WithoutCancel(ctx), server: g.server.Load()}
+	if now.server == nil {
+		return
+	}
+	stamp := store.StampIn(now.read)
+	g.heeding.Lock()
+	defer g.heeding.Unlock()
+	if stamp == g.heeded {
+		return
+	}
+	if g.id.Heed(store.RulesIn(now.read)); now.err == nil {
+		g.heeded = stamp
+	}
+}
+
+// tendRules keeps the file up with the store, and the doors too while nobody calls, until ctx ends.
+func (m *member) tendRules(ctx context.Context) {
+	for saved := (pki.Rules{}); ; {
+		m.guard.heedStore(ctx)
+		if rules := m.identity.Rules(); rules.NeedRoles != saved.NeedRoles || !slices.Equal(rules.Revoked, saved.Revoked) {
+			text, err := json.Marshal(rules)
 			if err == nil {
 				err = durable.Write(m.disk.path(rulesFile), text, 0o600)
 			}
-			if unsaved = err != nil; unsaved {
+			if err == nil {
+				saved = rules
+			} else {
 				m.ruleFailures.Do(func() { m.Log.Warn("cannot save which certificates are revoked", "error", err) })
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Second / 2):
+		case <-time.After(round):
 		}
 	}
 }
