@@ -42,6 +42,7 @@ A planner's share is checked for what it changes before the door asks whether it
   After that, a run of chaos with wipes, deaths and removals logged none.
 - "Nodes may write the stamps" was too much. A stamp that is deleted, or put with a lease, counts from one again, and every honest daemon then empties the store as a backup.
   So does a record that says that this generation has ended, and a front's record without its enrolment. Each is refused now.
+- Reading the member's own copy seemed harmless. But etcd stops by itself when its member is removed, and a read of its closed database panics. No fleet test met that; reading etcd's code did. Each read now runs attached to the server.
 - A sign of life with no lease would have kept a revoked gateway from ever being declared dead.
 
 **A memory that comes late** is no longer believed whole. The client then sends only what is still worth having: ended generations, commits and, from a front, deaths.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -183,12 +184,26 @@ func (v *view) read(key, end string) []*mvccpb.KeyValue {
 	if end != "" {
 		until = []byte(end)
 	}
-	found, err := v.server.KV().Range(v.ctx, []byte(key), until, mvcc.RangeOptions{Rev: v.revision})
-	if err != nil {
-		v.err = err
-		return nil
+	type outcome struct {
+		found *mvcc.RangeResult
+		err   error
 	}
-	return found.KVs
+	// A server that has been removed stops by itself, and a read of its closed database would panic. It waits for what is attached.
+	done, ctx, kv, at := make(chan outcome, 1), v.ctx, v.server.KV(), mvcc.RangeOptions{Rev: v.revision}
+	v.server.GoAttach(func() {
+		found, err := kv.Range(ctx, []byte(key), until, at)
+		done <- outcome{found, err}
+	})
+	select {
+	case <-v.server.StoppingNotify():
+		v.err = errors.New("the member is stopping")
+	case o := <-done:
+		if o.err == nil {
+			return o.found.KVs
+		}
+		v.err = o.err
+	}
+	return nil
 }
 
 // second notes w's doubt before it looks for another, so that of two which come at once, one finds the other.
