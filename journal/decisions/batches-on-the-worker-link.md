@@ -75,3 +75,8 @@ These are two runs each, in turn, with one worker of 7,500 connections, bursts a
 | worst answer to a `Yield`, ms | 15.3, 7.6 | 7.8, 6.1 |
 | busy clients' p99 stall with no drain, ms | 24, 32 | 15, 18 |
 | CPU for a delivery, µs | 34.7, 33.7 | 34.3, 34.8 |
+
+## With the rest of the new handoff
+
+The same small bench counted 335 µs for a move before any of this, and 221 once the core took a handoff as one event and agents had streams. Handoffs then had about 90 connections.
+A later run, in lanes of about 35 and on a busier machine, counted 292, with a freeze of 12 ms where it had been 32. Scheduling had risen from 19 µs to 35. So what a handoff costs whatever its size, in wake-ups above all, is the next thing to follow.
