@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 )
 
@@ -36,10 +37,10 @@ func (c *client) dawdle() error {
 	return c.tidewater()
 }
 
-// mute never begins its TLS handshake. It may be given up, but not in its first 15 s.
+// mute never begins its TLS handshake. No drain without a limit may give it up.
 func (c *client) mute() error {
 	_ = c.socket.SetReadDeadline(time.Now().Add(25 * sec))
-	if _, err := c.socket.Read(make([]byte, 1)); now()-c.log.dialed < 15*sec {
+	if _, err := c.socket.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("given up early: %w", err)
 	}
 	return nil

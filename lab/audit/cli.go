@@ -70,6 +70,7 @@ func (r *round) run(argv ...string) result {
 	if r.outwaitsADeath {
 		limit += r.grace()
 	}
+	limit += r.handshakeLife
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	res := r.runUntil(ctx, os.Kill, argv...)

@@ -31,7 +31,10 @@ func (r *round) undrainOthers() {
 }
 
 // floodForgets has clients wait in an accept queue, with bytes acknowledged, while a flood passes. Then their buckets leave.
-func floodForgets(r *round) {
+func floodForgets(r *round, limit ...string) {
+	if len(limit) == 0 {
+		r.handshakeLife = 5 * time.Minute
+	}
 	stop := r.floodOne()
 	var workers []int
 	for _, p := range r.labStatus().node("gw1").Processes {
@@ -54,7 +57,7 @@ func floodForgets(r *round) {
 	time.Sleep(12 * sec) // the flood's own have had their time
 	r.undrainOthers()    // no sooner, or gw1 would lend them its buckets
 	var drain sync.WaitGroup
-	drain.Go(func() { r.mustPowerOff("Q8", "gw1", "clients that a flood had hidden", aLimit) })
+	drain.Go(func() { r.mustPowerOff("Q8", "gw1", "clients that a flood had hidden", limit...) })
 	r.persist("Q8", "moving the buckets", func() bool {
 		states, _ := r.status()
 		return states["gw1"].Buckets == 0

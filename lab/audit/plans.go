@@ -16,6 +16,8 @@ type plan struct {
 	rollsFronts    bool // its rolls take in the fronts too
 	probesLegs     bool // the edge's backend sends a keepalive on each idle leg every second
 	outwaitsADeath bool // its drain may have to wait until a gateway is declared dead
+
+	handshakeLife time.Duration // for which its drain may wait besides
 }
 
 const (
@@ -172,7 +174,8 @@ var plans = []plan{
 	{name: "forged-acks", flags: oneStore + " --grace 10s", script: forgedACKs},
 	{name: "forged-tunnels", flags: oneStore, script: forgedTunnels},
 	{name: "closed-ports", flags: oneStore + " --keepalived", script: closedPorts},
-	{name: "flood-forgets", flags: oneStore, script: floodForgets, still: true},
+	{name: "flood-forgets", flags: oneStore, script: func(r *round) { floodForgets(r) }, still: true},
+	{name: "flood-forgets-limited", flags: oneStore, script: func(r *round) { floodForgets(r, aLimit) }, still: true},
 	{name: "flood-holds-back", flags: oneStore, script: floodHoldsBack, still: true},
 	{name: "user-takes-a-port", flags: oneStore, script: userTakesAPort, still: true},
 	{name: "user-lingers", flags: oneStore, script: hostileUser("lingerer")},

@@ -91,5 +91,7 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	f.do("raise-version")
 	stores, _ := f.Access()
 	refused(t, labtest.Run(t, f.Command("gw1", current(t), "status", "--store", stores[0].String(), "--certs", stale)), "certificate")
+	refused(t, labtest.Run(t, f.Command("gw1", f.dir+"/"+lastRelease+"/relay", "drain", "gw3", "--store", stores[0].String(), "--certs", operator)),
+		"the fleet has version 4 of the wire protocol", "upgrade Relay here")
 	moveAll("gw1", "gw3")
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -29,6 +30,9 @@ func TestAProxyThatStopsWaitsForClientsThatAreSlowOrCutOff(t *testing.T) {
 	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if body, _ := io.ReadAll(r.Body); string(body) == "OPEN\r\n" {
 			_, _ = w.Write(body)
+		} else if r.URL.Path == "/stream" {
+			w.Header().Set("Grip-Hold", "stream")
+			w.Header().Set("Grip-Channel", "news")
 		} else if r.URL.Path == "/download" {
 			_, _ = io.WriteString(w, download)
 		}
@@ -63,15 +67,21 @@ func TestAProxyThatStopsWaitsForClientsThatAreSlowOrCutOff(t *testing.T) {
 	keep(t, cut, 0)
 	socket, _ := ask("/", upgrade)
 	keep(t, socket, 0)
+	held, stream := ask("/stream", "")
+	keep(t, held, 0)
 	_, slow := ask("/download", "")
 	stop()
 	time.Sleep(63 * time.Second)
 	keep(t, cut, 1<<20)
 	keep(t, socket, 1<<20)
+	keep(t, held, 1<<20)
 	_, err = io.WriteString(socket, "\x88\x80\x00\x00\x00\x00")
 	check(t, err)
 	if got, err := io.ReadAll(socket); string(got) != "\x88\x02\x03\xe9" || err != nil {
 		t.Errorf("the WebSocket got %q, and %v", got, err)
+	}
+	if got, err := io.ReadAll(stream); len(got) > 0 || errors.Is(err, syscall.ECONNRESET) || os.IsTimeout(err) {
+		t.Errorf("the held stream got %q, and %v", got, err)
 	}
 	for name, client := range map[string]io.Reader{"slow": slow, "cut off": body} {
 		if n, err := io.Copy(io.Discard, client); int(n) != len(download) || err != nil {
@@ -107,9 +117,12 @@ func TestAStopEndsAtItsTimeoutThoughAClientHasVanished(t *testing.T) {
 	check(t, err)
 	keep(t, client.(*net.TCPConn), 0)
 	check(t, proxy.Process.Signal(syscall.SIGTERM))
-	check(t, said.SetReadDeadline(time.Now().Add(time.Minute)))
+	check(t, said.SetReadDeadline(time.Now().Add(20*time.Second)))
 	if text, err := io.ReadAll(said); err != nil || !strings.HasSuffix(string(text), errStopTimeout.Error()+"\n") {
-		t.Errorf("it said %q, and then: %v", text, err)
+		t.Fatalf("it said %q, and then: %v", text, err)
+	}
+	if _ = proxy.Wait(); proxy.ProcessState.ExitCode() != 1 {
+		t.Errorf("it ended with %v", proxy.ProcessState)
 	}
 }
 

@@ -70,12 +70,15 @@ func TestALogThatStaysAwayStopsNoTrafficAndGivesNoChannelAWrongStart(t *testing.
 	w := newWorld(t, hold.Config{Timeout: patience})
 	path := w.cutOffLog()
 	talker, quiet, busy := w.dial(""), w.dial(""), w.dial("")
+	quiet.control(`{"type":"subscribe","channel":"hall"}`)
+	w.publish("hall", "before")
+	quiet.expect("before")
 	path.Hold()
 	w.publish("busy", "too early")
 	w.publish("news", "goal") // which they have, and so is in no doubt
 	talker.echo("still there")
 	w.equal(w.get("/").StatusCode, http.StatusOK) //nolint:bodyclose // ends with ctx
-	quiet.send("say " + command("subscribe", "quiet") + event("TEXT", "m:done"))
+	quiet.send("say " + command("subscribe", "quiet") + command("subscribe", "hall") + event("TEXT", "m:done"))
 	busy.send("say " + command("subscribe", "busy"))
 	<-w.heard
 	<-w.heard
@@ -89,7 +92,8 @@ func TestALogThatStaysAwayStopsNoTrafficAndGivesNoChannelAWrongStart(t *testing.
 		t.Errorf("got %q", got)
 	}
 	w.publish("quiet", "next")
-	quiet.expect("next")
+	w.publish("hall", "after")
+	quiet.expect("next", "after")
 	_, got, err := busy.ws.Read(w.ctx)
 	if string(got) == "goal" {
 		_, got, err = busy.ws.Read(w.ctx)

@@ -101,6 +101,27 @@ func TestALateOrderOfALongAnswerEndsAQuietChannel(t *testing.T) {
 	c.echo("next")
 }
 
+func TestALateOrderThatComesWithinTheSecondEndsABusyChannel(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	c, began := w.dial(""), time.Now()
+	c.answerInTwo("", leave+event("TEXT", "m:end"))
+	w.publish("news", "later")
+	close(w.gate)
+	for got := ""; got != "end"; {
+		_, message, err := c.ws.Read(w.ctx)
+		if took := time.Since(began); err != nil && took < hold.Tolerance {
+			t.Fatalf("after %v: %v", took, err)
+		} else if err != nil { // the host was slow, so the order may have been late
+			w.equal(websocket.CloseStatus(err), websocket.StatusInternalError)
+			return
+		}
+		got = string(message)
+	}
+	w.publish("news", "too late")
+	c.echo("next")
+}
+
 // The answer is compressed, so the backend has written it all before the client reads any.
 func TestASlowClientDoesNotPutOffAnUnsubscribeAtTheEndOfALongAnswer(t *testing.T) {
 	t.Parallel()

@@ -24,12 +24,11 @@ func TestNoOlderUpdateFollowsASnapshotThatWasAskedForInACut(t *testing.T) {
 	w.publish("news", "older")
 	w.answerNext(path.Release, rejoin+snapshot)
 	c.send("join")
-	for { // the update may as well be newer than the snapshot, so there is no right order
-		if _, got, err := c.ws.Read(w.ctx); string(got) != "older" {
-			w.equal(websocket.CloseStatus(err), websocket.StatusInternalError)
-			return
-		}
+	_, got, err := c.ws.Read(w.ctx)
+	if string(got) == "older" { // the update may as well be newer than the snapshot, so there is no right order
+		_, _, err = c.ws.Read(w.ctx)
 	}
+	w.equal(websocket.CloseStatus(err), websocket.StatusInternalError)
 }
 
 func TestACloseThatFollowsAMessageIsAnsweredThoughTheBackendStaysAway(t *testing.T) {

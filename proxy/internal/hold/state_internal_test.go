@@ -15,4 +15,7 @@ func TestAConnectionMovesInFromTheLastRelease(t *testing.T) {
 	if err != nil || len(s.Positions) != 1 || s.Positions[0].After != 3 || string(s.Socket.Unsent) != "TEXT 1\r\nx\r\n" || s.Ignores {
 		t.Errorf("got %+v and %v", s, err)
 	}
+	if _, err := p.parseState(layer.Format{Name: "relay-proxy", Version: 1}.Wrap([]byte(text), nil)); err == nil {
+		t.Error("a state from before the last release was taken")
+	}
 }
