@@ -49,7 +49,7 @@ func (s *socket) reviewBacklog(h *search) {
 // awaitLastWrites is the wait of a conn's Close, if its listener has already let the application go.
 func (s *socket) awaitLastWrites() {
 	for _, m := range s.members() {
-		for m.search != nil && m.search.writing && s.listener.leavesWritesToConns() {
+		for m.closed && m.search != nil && m.search.writing && s.listener.leavesWritesToConns() {
 			m.vacated.Wait()
 		}
 	}

@@ -29,6 +29,9 @@ So no wait is long enough. These were weighed again after 0.2.0:
 
 **What remains** is a late reboot that skips the shutdown of a host that has the unit: a power cycle, or `reboot -f`. The lab's `kill` is one. `known_late_reboot_test.go` shows it.
 
+**No default is both safe and compatible.** A roll that says nothing, and whose host has not booted, must either refill that host or not. The first is this bug. The second stops every roll of 0.2.0 whose hook does not reboot, which its guide allows.
+To ask at a terminal would stop the scripts that are started from one. So V15 stays open until a release may break that use; the change is then to make `checkNoRebootIsDue` ignore the unit.
+
 ## V42: the far side of a hook that was ended
 
 A roll that is killed, or whose hook times out, cannot end the far side of its `ssh`. The resumed roll ran the hook again, which may have found nothing to do, and refilled the host before the first one rebooted it.

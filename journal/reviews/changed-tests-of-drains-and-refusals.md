@@ -19,3 +19,5 @@ It ran the existing reproductions of B1 and T29 once each, and both held. It tri
 
 **Not tried:** a front's drain while the other fronts' daemons are down, or in the three-host and keepalived layouts; stale reads, bumped backups and false alarms of corruption in the store;
 a stale `members/missed` order; and a silent TLS client during a roll or a shutdown.
+
+**Mended since.** A retired gate [gives no new excuse](../bugs/a-retired-gate-in-the-simulation.md) in the simulation, and the upgrade checks again that an old command is refused after a raise. V7's test still calls `RefuseHalf` itself.

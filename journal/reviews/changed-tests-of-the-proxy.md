@@ -64,3 +64,23 @@ Each verdict is for the new rule, and not for the old one.
 | P40 | **It is looser than the contract.** A script can no longer rely on half of D if the gateway cannot serve a port. The contract's exception covers lending, and not a drain's pace. |
 | P102 | It is narrower than it was, and agrees with the contract. A connection that has ended, and that a target refuses, may now be evicted. The test still spares one whose leg alone has ended. The reader did not check whether an ended one can have bytes undelivered. |
 | P106 | It is looser about room, and stricter about a `Write`. It agrees with the contract, which says only that a gateway "may lend". It does not say what becomes of the clients if there is no room. |
+
+## What has been mended since
+
+The model that made these changes has run them, and nobody else has checked them yet.
+
+| finding | now |
+|---|---|
+| An exit lost its protection in an outage or at a full link | It was a bug, [K19g](../bugs/K19g-an-exit-blamed-a-client-for-a-cut.md), and is fixed. One test has both faults, for `Close` and for `Retire`. |
+| The patient Yields of `relaytest` | Those for a retiring worker are an exit's again. |
+| P40 | It [holds as the contract has it](../bugs/P40-a-loan-ended-a-slow-drain.md). |
+| H2 | A silent client must keep its connection for its whole 25 s. |
+| Q8 | It has a round with no limit again, beside the one with. |
+| The one second | The tests have their own constant. |
+| A client that subscribes again in an outage | It is back, on a channel whose messages it has. |
+| A late order within the second | It has a test, which fails on a 1011 unless the second has passed. |
+| The older update | It may come once. |
+| The vanished client | The held stream is back, and must not be reset. `--stop-timeout` must exit 1, within 20 s. |
+| Version 1 of the state | It must be refused. |
+
+Not mended: Q3 and Q9 drain no flood without a limit, V54b has no test, and nothing takes a lease away in the test of what a worker is told.
