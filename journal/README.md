@@ -105,6 +105,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [Checking the edge](decisions/checking-the-edge.md) | Chaos and the audit send some clients through `relay-edge`, when asked. |
 | [No router of our own](decisions/no-router.md) | A front announces through its kernel, and goes on standby only if other fronts do better. |
 | [Slow restarts](bugs/slow-restarts.md) | A starting agent waits for the kernel's lock on links, and its clients for their next try. Nothing was changed. |
+| [One planner](decisions/one-planner.md) | One daemon reads a census and deals out the lost buckets. Conditional writes fence it, so nobody is elected. |
 | [The store](decisions/store.md) | One record for each gateway, which the fleet can put back if all is lost. |
 | [Without the store](decisions/without-the-store.md) | A target proves that it has the store; a gateway that boots waits to be remembered. |
 | [Old disks](decisions/old-disks.md) | A member of the store has its disk checked against the others before it votes. |
@@ -146,7 +147,7 @@ Older entries say *coroner* for the failure detector, *heir* for successor, *bur
 | [A harder bench](decisions/harder-bench.md) | Smaller updates, seeded bursts, busy clients, and one cheap client for everything. |
 | [Comparisons](decisions/comparisons.md) | Each rival gets a fresh lab, the same traffic, and every advantage. |
 | [The simulation](decisions/simulation.md) | The real protocol runs against models, a million schedules at a time. |
-| [Spreading successors](decisions/spreading-successors.md) | Shares that the members alone decide need not take turns at the store. |
+| [Spreading successors](decisions/spreading-successors.md) | Shares that the members alone decide need not take turns at the store. One planner has replaced that. |
 | [Simulating failover](decisions/simulating-failover.md) | The real machines replace a hand copy, and each death is judged. |
 | [One clock for a crash](decisions/one-clock.md) | Clients are told 4 s after the grace period, and many deaths end. |
 | [A front that is lost with its gateway](decisions/a-front-that-is-lost-too.md) | A death passes over it, and its word alone is then no lease. |

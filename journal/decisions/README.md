@@ -73,6 +73,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [No router of our own](no-router.md)
 - [A store on an old disk](old-disks.md)
 - [One clock for a crash, and resets at the verdict](one-clock.md)
+- [One planner deals out the lost buckets](one-planner.md)
 - [Upgrades reach back one release, and stored data reaches back to the first](one-release-back.md)
 - [One worker for each bucket](one-worker-for-a-bucket.md)
 - [Ordinary hosts](ordinary-hosts.md)

@@ -32,3 +32,20 @@ At first that was 0.2 s. Four of twelve gateways, with 500 idle connections each
 | 0.5 s | 0.7 s | 1.14 | 1.03 | 0.75 s |
 
 No wait covers every spacing, and each makes a small drain that is alone so much later. A target that refuses because it has been warned since no longer makes its sources give up their shares.
+
+## After a target has failed
+
+With 84 of 500 warned, [the fullest survivor had up to 1.23 times the mean of buckets](../measurements/five-hundred-on-separate-machines.md), where the model above says 1.07. That model has no failures.
+A source that any target had failed gave up its run of the ring, and took 16 at random, with no count of who else had them. Several then filled the same light target, each as if it were alone.
+It now keeps to the ring, without the targets that have failed it. These are the worst of three seeds in a model of eight rounds, by buckets, and no fleet:
+
+| probes unanswered | targets that fail a round | 16 at random | the same run | **the ring without the failed** |
+|--:|--:|--:|--:|--:|
+| 0 | 0 | 1.02 | 1.02 | 1.02 |
+| 4% | 5% | 1.12 | 1.03 | 1.03 |
+| 4% | 30% | 1.28 | 1.04 | 1.05 |
+| 40% | 0 | 1.13 | 1.13 | 1.13 |
+| 40% | 30% | 1.30 | 1.10 | 1.10 |
+
+The same run does as well, but would keep a drain at targets that are broken. **With 40% of probes unanswered it still misses 1.1,** as in the run in which the store's leader died. A source could hold back the shares of the silent, but it has a deadline.
+`TestDrainsThatTargetsHaveFailedStillFillTheFleetEvenly` runs the drain's own code: 1.29 before, and 1.04 now.
