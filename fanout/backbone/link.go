@@ -173,6 +173,7 @@ func (l *link) open(network, addr string) (_ net.Conn, err error) {
 	if err != nil {
 		return nil, err
 	}
+	raw = quicken(raw)
 	context.AfterFunc(l.ctx, func() { raw.Close() })
 	if _, l.embedded = l.dialer.(inProcess); l.embedded || l.secure && !l.door.Strict {
 		return raw, nil
