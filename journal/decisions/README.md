@@ -116,6 +116,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Versions, and upgrading in place](versions.md)
 - [Wake-ups, and what a burst is](wake-ups.md)
 - [The WAN emulator](wan-emulator.md)
+- [What a delivery costs](what-a-delivery-costs.md)
 - [When a link to the log breaks](when-a-link-to-the-log-breaks.md)
 - [Two gaps where the store is missing](without-the-store.md)
 - [How far the agent trusts a worker](worker-trust.md)

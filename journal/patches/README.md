@@ -25,6 +25,7 @@ These designs were built and not kept. Each applies to the commit of its time, a
 - [five-hundred-giving-way.patch](five-hundred-giving-way.patch)
 - [forwarded-headers.patch](forwarded-headers.patch)
 - [open-port-iterator.patch](open-port-iterator.patch)
+- [serving-gathered-sends.patch](serving-gathered-sends.patch)
 - [serving-threads.patch](serving-threads.patch)
 - [smaller-handoffs.patch](smaller-handoffs.patch)
 - [smaller-handoffs-settings.patch](smaller-handoffs-settings.patch)
