@@ -14,7 +14,13 @@ Each build had the changes above it, and was run twice, with `--busy 10 --rate 2
 | one forged ACK, and raw calls on a socket that nobody shares | restoring | 35, 35 | 31, 31 | **4** |
 | lasting goroutines | growing stacks | 3.1, 4.2 | 1.0, 0.7 | **3** |
 
-With the streams and the link's batches, the agents' share as the bench counts it went from 222 µs to 158 on a calm host.
+With the streams and the link's batches, the agents' share as the bench counts it went from 222 µs to 158 on a calm host, in the old handoffs of about 90.
+Handoffs of 33 give some of that back for a shorter freeze. In two pairs of runs of 6,000, with every process on the same five cores and the host stealing time from the old build's:
+
+| | a move, µs | the agents, µs | freeze p50, p99, ms |
+|---|---|---|---|
+| before | 469; 429 | 279; 258 | 32, 79; 32, 72 |
+| with batches, streams, lanes and these changes | 295; 342 | 187; 214 | 6.6, 19; 8.4, 27 |
 
 ## Flat snapshots
 
