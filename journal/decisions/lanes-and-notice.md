@@ -5,8 +5,8 @@ in a burst: a zone emptied in 1.4 s, and took its busy clients' p99 from 29 to 2
 
 ## How many at once
 
-A handoff now weighs 48, and the budget is 5 ms. But a budget alone closes every lane wherever one handoff takes longer: on a long path, a slow host or a throttled worker. So the budget is never under 1.5 times the mean freeze
-with the fewest lanes. `core/pace/lanes_test.go` has a model of two hosts, in which each design was tried. These are connections a second, and the mean freeze in ms.
+A handoff now weighs 64, and the budget is 5 ms. But a budget alone closes every lane wherever one handoff takes longer: on a long path, a slow host or a throttled worker. So the budget is never under 1.5 times the mean freeze
+with the fewest lanes. `core/pace/lanes_test.go` has a model of two hosts, in which each design was tried, with handoffs of 48. These are connections a second, and the mean freeze in ms.
 
 | hosts, and what they could move | the baseline is a running mean, and is doubted by 1% a round | a mean of six, doubted likewise | **a mean of six, measured again now and then** |
 |---|---|---|---|
@@ -23,7 +23,7 @@ with the fewest lanes. `core/pace/lanes_test.go` has a model of two hosts, in wh
 - A gain of 0.8, for 0.5, widens sooner on a long path, and oscillates on full hosts: 6.4 ms for 5.0. The middle column had 0.8.
 - The shortest freeze lately was not built as a baseline. A throttled worker's are either very short or very long.
 
-These are single runs on five shared cores, where a handoff's own work is about 10 ms, so the baseline sets the budget.
+These are single runs with handoffs of 48, on five shared cores, where a handoff's own work is about 10 ms, so the baseline sets the budget.
 
 | | drain, s | freeze p50, p99 | busy clients' p99, ms | µs a move |
 |---|--:|---|--:|--:|
@@ -39,6 +39,17 @@ So **small handoffs cost time and CPU** until the work for each is cheap. With t
 | 15,000, in buckets of 7 for 4c1246d1, whose bench cannot choose, and of 120 now | 1.83; 33, 72; 60 | 1.65; 26, 49; 44 |
 | 8,000 through bursts, on 15 s of notice | 1.49; 33, 76; 80 (control 27) | 5.18; 4.4, 13; 36 (control 23) |
 
+The size was chosen last, once those changes were in. These drains of 15,000, in buckets of 29, ran in turn on the same five cores, on a host that was busy with other work.
+
+| a handoff's weight, and its mean connections | drain, s | freeze p50 | µs a move |
+|---|---|---|---|
+| 32; 32 | 1.19, 1.7, 1.9 | 8.0, 13.0, 13.4 | 230, 306, 331 |
+| 48; 40 | 1.41, 1.64, 1.4 | 13.6, 13.8, 12.3 | 271, 298, 266 |
+| **64; 63** | 1.26, 1.2 | 14.0, 13.8 | 229, 220 |
+
+We had guessed that the freeze would follow the size. It hardly does on full hosts, since a large handoff's sockets share several threads, and a small one waits as often for a processor. So 64 is in use.
+**A freeze of 5 ms was seen only in a drain that was spread out.** The baseline on these cores is about 9 ms, and no pace can go under that.
+
 ## On notice
 
 The work is spread over 40% of what the fronts leave of the notice. That is safe by itself, since it delays only a drain that is ahead of that schedule. The rest is kept for a target that fails.
@@ -50,7 +61,7 @@ Two things that a flat-out drain had hidden came to light by reading, and each h
 time from its own start, so timers of 2 ms held a million to 24,000 a second.
 
 **What it costs.** Servers hear that a drain is waiting for them only once the buckets have gone, so connections that cannot move get less of the notice. And a target takes 1,024 handoffs that the store has yet to confirm,
-which is now about 45,000 connections, and was 130,000.
+which is now about 60,000 connections, and was 130,000.
 
 ## The store, and the end of a drain
 

@@ -15,7 +15,7 @@ import (
 // Closing lanes would then only slow the drain. So the budget is never less than a little over what the fewest lanes give.
 
 // Batch is the usual weight of a handoff. One that is larger, since a bucket cannot be split, takes more than one lane.
-const Batch = 48
+const Batch = 64
 
 // terms are what an operation may ask of the clients.
 type terms struct {
@@ -26,11 +26,11 @@ type terms struct {
 var (
 	usual   = terms{5 * time.Millisecond, 2}
 	hurried = terms{10 * time.Millisecond, 4}
-	overdue = terms{longestBudget, 16}
+	overdue = terms{longestBudget, 12}
 )
 
 const (
-	mostLanes = 42
+	mostLanes = 32
 	// longestBudget is half of what a target has for its vote.
 	longestBudget = 50 * time.Millisecond
 	// tolerance is how many times as long as with the fewest lanes a freeze may always be.
@@ -38,7 +38,7 @@ const (
 	// gain is the share by which the number of lanes can change in the time of one freeze.
 	gain = 0.5
 
-	// bytesPerConn of state or queues count as one more connection, so that a handoff carries at most 384 KiB.
+	// bytesPerConn of state or queues count as one more connection, so that a handoff carries at most 512 KiB.
 	bytesPerConn = 8 << 10
 	// untilKnown is how many each is taken to have at first.
 	untilKnown = 2 * bytesPerConn
@@ -135,9 +135,9 @@ func (b *baseline) note(frozen float64, committed, fewest bool) {
 	}
 }
 
-// age is for a baseline that has set the budget. The handoffs that are under way began with more lanes.
+// age is for a baseline that has set the budget. The handoffs that are under way began with more lanes, and the next may end before the last of them.
 func (b *baseline) age(freezes float64, underWay int) {
 	if b.lived += freezes; b.lived >= firstLife+b.life {
-		*b = baseline{mean: b.mean, skip: underWay, life: min(2*b.life+firstLife, longestLife)}
+		*b = baseline{mean: b.mean, skip: underWay + 1, life: min(2*b.life+firstLife, longestLife)}
 	}
 }

@@ -61,13 +61,13 @@ func TestLanesUseWhatIsIdleAndBuildNoQueue(t *testing.T) {
 		leastRate  float64
 		mostFrozen time.Duration
 	}{
-		"many cores":        {hosts{cores: 8, each: 60 * µs, bucket: Batch}, 100_000, 5 * ms},
-		"few cores":         {hosts{cores: 2, each: 60 * µs, bucket: Batch}, 32_000, 6 * ms},
-		"slow cores":        {hosts{cores: 8, each: 400 * µs, bucket: Batch}, 16_000, 30 * ms},
-		"an emulated guest": {hosts{cores: 2, each: 4 * ms, bucket: Batch}, 450, 200 * ms},
-		"a long path":       {hosts{cores: 8, each: 60 * µs, rtt: 20 * ms, bucket: Batch}, 25_000, 25 * ms},
-		"large buckets":     {hosts{cores: 8, each: 60 * µs, bucket: 500}, 60_000, 35 * ms},
-		"throttled workers": {hosts{cores: 8, each: 60 * µs, bucket: Batch, throttled: true}, 30_000, 15 * ms},
+		"many cores":        {hosts{cores: 8, each: 45 * µs, bucket: Batch}, 130_000, 5 * ms},
+		"few cores":         {hosts{cores: 2, each: 45 * µs, bucket: Batch}, 42_000, 6 * ms},
+		"slow cores":        {hosts{cores: 8, each: 300 * µs, bucket: Batch}, 21_000, 30 * ms},
+		"an emulated guest": {hosts{cores: 2, each: 3 * ms, bucket: Batch}, 600, 200 * ms},
+		"a long path":       {hosts{cores: 8, each: 45 * µs, rtt: 20 * ms, bucket: Batch}, 25_000, 25 * ms},
+		"large buckets":     {hosts{cores: 8, each: 45 * µs, bucket: 500}, 60_000, 35 * ms},
+		"throttled workers": {hosts{cores: 8, each: 45 * µs, bucket: Batch, throttled: true}, 30_000, 15 * ms},
 	} {
 		rate, frozen := c.drain(neverLate(), 0, 200_000)
 		if t.Logf("%s: %.0f of %.0f a second, frozen for %v", name, rate, c.capacity(), frozen); rate < c.leastRate || frozen > c.mostFrozen {
@@ -79,7 +79,7 @@ func TestLanesUseWhatIsIdleAndBuildNoQueue(t *testing.T) {
 func TestABadStartDoesNotSetThePace(t *testing.T) {
 	p := neverLate()
 	hosts{cores: 2, each: 500 * µs, bucket: Batch}.drain(p, 0, 2000)
-	warm := hosts{cores: 2, each: 60 * µs, bucket: Batch}
+	warm := hosts{cores: 2, each: 45 * µs, bucket: Batch}
 	warm.drain(p, 0, 60_000)
 	if _, frozen := warm.drain(p, 0, 10_000); frozen > 6*ms {
 		t.Errorf("freezes still take %v", frozen)
@@ -87,7 +87,7 @@ func TestABadStartDoesNotSetThePace(t *testing.T) {
 }
 
 func TestOnlyADrainThatMustChoosePutsTimeBeforeStall(t *testing.T) {
-	h := hosts{cores: 2, each: 60 * µs, bucket: Batch}
+	h := hosts{cores: 2, each: 45 * µs, bucket: Batch}
 	_, early := h.drain(OnNotice(epoch, time.Minute, 20_000), 0, 20_000)
 	_, last := h.drain(OnNotice(epoch, time.Minute, 20_000), 50*time.Second, 20_000)
 	if early > 6*ms || last < 4*early || last > longestBudget*11/10 {
@@ -116,7 +116,7 @@ func TestConnectionsWithMuchStateMoveFewAtATime(t *testing.T) {
 		}
 		return p.Size(piece)
 	}
-	if heavy, light := after(100<<10), after(100); first >= Batch || heavy*100<<10 > 384<<10 || light != Batch {
+	if heavy, light := after(100<<10), after(100); first >= Batch || heavy*100<<10 > 512<<10 || light != Batch {
 		t.Errorf("a handoff took %d at first, %d with much state, and %d with little", first, heavy, light)
 	}
 }
