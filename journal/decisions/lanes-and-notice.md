@@ -43,12 +43,12 @@ The size was chosen last, once those changes were in. These drains of 15,000, in
 
 | a handoff's weight, and its mean connections | drain, s | freeze p50 | µs a move |
 |---|---|---|---|
-| 32; 32 | 1.19, 1.7, 1.9 | 8.0, 13.0, 13.4 | 230, 306, 331 |
-| 48; 40 | 1.41, 1.64, 1.4 | 13.6, 13.8, 12.3 | 271, 298, 266 |
-| **64; 63** | 1.26, 1.2 | 14.0, 13.8 | 229, 220 |
+| 32; 32 | 1.19, 1.7, 1.97 | 8.0, 13.0, 13.4 | 230, 306, 331 |
+| 48; 40 | 1.41, 1.64, 1.40 | 13.6, 13.8, 12.3 | 271, 298, 266 |
+| **64; 63** | 1.26, 1.22 | 14.0, 13.8 | 229, 220 |
 
 We had guessed that the freeze would follow the size. It hardly does on full hosts, since a large handoff's sockets share several threads, and a small one waits as often for a processor. So 64 is in use.
-**A freeze of 5 ms was seen only in a drain that was spread out.** The baseline on these cores is about 9 ms, and no pace can go under that.
+**A freeze of 5 ms was seen only in a drain that was spread out.** Two lanes seem to take about 9 ms on these cores, and the budget is half as much again.
 
 ## On notice
 
