@@ -19,5 +19,5 @@ func (e *exam) checkBuckets() Finding {
 		return warn(fmt.Sprintf("the fleet has outgrown its %d buckets: each has about %d connections, so a move freezes them for long", buckets, connections/buckets),
 			fmt.Sprintf("a bucket cannot be split, so add no more clients here, and make a new fleet with 'relay init --connections %d' or more", 2*connections))
 	}
-	return ok("%d buckets have room for %d connections, and the gateways that answer suggest %d", buckets, FullBucket*buckets, connections)
+	return ok("%d buckets hold about %d connections, and have room for %d", buckets, connections, FullBucket*buckets)
 }
