@@ -30,6 +30,9 @@ A slot of zeros stands for the hash key, so the map is right when it is new, and
 **Whom a step waits for.** Barriers pass over a front that no other hears, and the first design did the same. But such a front may be only cut off, with its daemon stopped. After the cut it would stay deaf, and barriers
 would go on passing over it while routers used it. So a step waits for every front that is not drained.
 
+We also supposed that a drained gateway which is off is soon marked as down, and passed over only those. The audit's `removal` showed that it is not: removing any other node then exited 1.
+A step now passes over a drained gateway that does not answer and claims no bucket.
+
 **A change that was left half done** is finished, and then a whole one follows, since whoever has just been removed may have read the pending key.
 
 **The exit status.** If a stopped daemon holds the key up, `relay remove` has still removed and revoked. It could exit 0 with a warning, or leave the rest to the fronts, which would then need the right to write keys.

@@ -311,5 +311,7 @@ func TestAKeyIsDroppedOnlyOnceEveryNodeHasTheNext(t *testing.T) {
 		t.Errorf("of 4 kernels, %d believe the hash key, %d the last key, and %d the new one", hash, was, is)
 	}
 	r.MustRelay("drain", "gw1")
+	r.Do("kill", "gw1")
+	r.MustRelay("rekey") // which need not wait for that one
 	r.ExpectEchoes(conns)
 }

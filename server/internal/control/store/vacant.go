@@ -13,6 +13,12 @@ import (
 // ErrInUse says that clients may depend on a gateway.
 var ErrInUse = errors.New("it is not safe to power off")
 
+// IsVacant reports whether the store shows that no client depends on a gateway.
+func (s *Store) IsVacant(ctx context.Context, name string) bool {
+	_, _, err := s.vacant(ctx, name)
+	return err == nil
+}
+
 // vacant returns a gateway on which no client depends, whether or not it is
 // running, and the conditions under which that stays true.
 //

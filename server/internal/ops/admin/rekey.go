@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
@@ -51,20 +50,20 @@ func (c *Client) confirmKeys(ctx context.Context, m fleet.Members) error {
 	if m.Versions.Wire < version.WireWithRoles {
 		return refusal{ErrTooOldToRekey}
 	}
-	m.Gateways = slices.DeleteFunc(slices.Clone(m.Gateways), func(g fleet.Gateway) bool {
-		return g.Life != fleet.Alive || g.Incarnation == fleet.NeverBooted || g.Mode == fleet.Drained && g.Down()
-	})
-	asked := make([]fleet.Front, len(m.Fronts))
-	_ = each(m.Fronts, len(m.Fronts)+1, func(i int, f fleet.Front) (err error) {
-		if f.Mode == fleet.Drained {
-			_, err = c.AskFront(ctx, f)
+	m.Gateways = without(m.Gateways, func(g fleet.Gateway) bool {
+		if g.Mode != fleet.Drained || g.Life != fleet.Alive {
+			return g.Life != fleet.Alive || g.Incarnation == fleet.NeverBooted
 		}
-		if err == nil {
-			asked[i] = f
-		}
-		return nil
+		_, err := c.askOnce(ctx, g)
+		return err != nil && c.store.IsVacant(ctx, g.Name)
 	})
-	m.Fronts = slices.DeleteFunc(asked, func(f fleet.Front) bool { return f.Name == "" })
+	m.Fronts = without(m.Fronts, func(f fleet.Front) bool {
+		if f.Mode != fleet.Drained {
+			return false
+		}
+		_, err := c.AskFront(ctx, f)
+		return err != nil
+	})
 	behind := c.daemonsBehind(ctx, m, func(b *wire.Build) string {
 		if b.GetKeySerial() != m.Keys.Serial {
 			return "has yet to read it from the store"
@@ -75,4 +74,16 @@ func (c *Client) confirmKeys(ctx context.Context, m fleet.Members) error {
 		return fmt.Errorf("not every daemon has confirmed the latest step: %s; start each, or 'relay remove' one that is gone for good, and then run 'relay rekey'", Abridge(behind))
 	}
 	return nil
+}
+
+// without asks about all the nodes at once.
+func without[T any](nodes []T, drop func(T) bool) (kept []T) {
+	dropped := make([]bool, len(nodes))
+	_ = each(nodes, len(nodes)+1, func(i int, node T) error { dropped[i] = drop(node); return nil })
+	for i, node := range nodes {
+		if !dropped[i] {
+			kept = append(kept, node)
+		}
+	}
+	return kept
 }
