@@ -41,12 +41,20 @@ func (s *socket) silence() time.Duration {
 	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
 }
 
-// IsDelivering reports whether either side of a pair has bytes on their way, and has sent some within d. It is for relay-edge.
-func (c *Conn) IsDelivering(d time.Duration) (is bool) {
+// SinceDelivery returns how long ago the kernel last delivered bytes to either side of a pair, if it has since their move.
+// It is for relay-edge.
+func (c *Conn) SinceDelivery() time.Duration {
+	since := forever
 	_ = c.do("write", func(s *socket) {
 		for _, m := range s.members() {
-			is = is || m.conn != nil && m.undelivered() > 0 && time.Duration(m.tcpInfo().Last_data_sent)*time.Millisecond < d
+			if m.conn == nil {
+				continue
+			}
+			// A restored socket's times begin again, and a retransmission renews the first of these.
+			if info := m.tcpInfo(); info.Bytes_sent > info.Bytes_retrans {
+				since = min(since, time.Duration(max(info.Last_data_sent, info.Last_ack_recv))*time.Millisecond)
+			}
 		}
 	})
-	return is
+	return since
 }

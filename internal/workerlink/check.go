@@ -8,6 +8,12 @@ import (
 
 // Forbidden asks the agent at a path which of some backends it would not let this user dial.
 func Forbidden(ctx context.Context, agent string, question *Check) ([]string, error) {
+	answer, err := Ask(ctx, agent, question)
+	return answer.GetForbidden(), err
+}
+
+// Ask puts a question to the agent at a path.
+func Ask(ctx context.Context, agent string, question *Check) (*Checked, error) {
 	c, err := new(net.Dialer).DialContext(ctx, "unix", agent)
 	if err != nil {
 		return nil, err
@@ -24,6 +30,6 @@ func Forbidden(ctx context.Context, agent string, question *Check) ([]string, er
 	case m.GetChecked() == nil:
 		return nil, errors.New("the agent is too old to say")
 	default:
-		return m.GetChecked().GetForbidden(), nil
+		return m.GetChecked(), nil
 	}
 }

@@ -1151,7 +1151,7 @@ func (x *Dialed) GetErrno() uint32 {
 }
 
 // Check takes the place of Hello, on a link that only asks which backends a Dial would
-// not be allowed. The answer is Checked, and then the agent closes the link.
+// not be allowed, or about the lease. The answer is Checked, and then the agent closes the link.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backends      []string               `protobuf:"bytes,1,rep,name=backends,proto3" json:"backends,omitempty"`               // address:port
@@ -1205,8 +1205,11 @@ func (x *Check) GetAnyUser() bool {
 }
 
 type Checked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Forbidden     []string               `protobuf:"bytes,1,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Forbidden []string               `protobuf:"bytes,1,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
+	// For how many nanoseconds this gateway's clients have been able to make themselves heard, since its lease last lapsed.
+	// It is zero during a lapse, and for as long as their TCP may still be backing off. It is absent if the agent has seen none.
+	SinceLapse    *int64 `protobuf:"varint,2,opt,name=since_lapse,json=sinceLapse,proto3,oneof" json:"since_lapse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1249,13 @@ func (x *Checked) GetForbidden() []string {
 		return x.Forbidden
 	}
 	return nil
+}
+
+func (x *Checked) GetSinceLapse() int64 {
+	if x != nil && x.SinceLapse != nil {
+		return *x.SinceLapse
+	}
+	return 0
 }
 
 // Closed reports that the worker closed a socket of its own accord.
@@ -2476,9 +2486,12 @@ const file_worker_proto_rawDesc = "" +
 	"NO_ADDRESS\x10\x02\">\n" +
 	"\x05Check\x12\x1a\n" +
 	"\bbackends\x18\x01 \x03(\tR\bbackends\x12\x19\n" +
-	"\bany_user\x18\x02 \x01(\bR\aanyUser\"'\n" +
+	"\bany_user\x18\x02 \x01(\bR\aanyUser\"]\n" +
 	"\aChecked\x12\x1c\n" +
-	"\tforbidden\x18\x01 \x03(\tR\tforbidden\" \n" +
+	"\tforbidden\x18\x01 \x03(\tR\tforbidden\x12$\n" +
+	"\vsince_lapse\x18\x02 \x01(\x03H\x00R\n" +
+	"sinceLapse\x88\x01\x01B\x0e\n" +
+	"\f_since_lapse\" \n" +
 	"\x06Closed\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\xe1\x01\n" +
 	"\x05Yield\x12\x18\n" +
@@ -2680,6 +2693,7 @@ func file_worker_proto_init() {
 		(*Message_Leg)(nil),
 	}
 	file_worker_proto_msgTypes[3].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[10].OneofWrappers = []any{}
 	file_worker_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -41,12 +41,17 @@ var Listening = relay.ListenConfig{Linger: maxStall}
 
 // An Edge serves a set of listeners. Its methods are for one goroutine.
 type Edge struct {
+	// SinceLapse says how long ago clients could last not reach this gateway, if that is known. Set it before the first Apply.
+	SinceLapse func() (since time.Duration, lapsed bool)
+
 	listen    func(network, address string) (relay.Listener, error)
 	listeners map[string]*listener        // by Route.Listen
 	serving   atomic.Pointer[[]*listener] // those of them that have a route
 	backends  pool.Registry
 	pairs     pairs
 	clock     limit.Clock // of idleness
+
+	sinceDelivery func(socket) time.Duration // a test cannot make the kernel's own times pass
 
 	retiring errgroup.Group
 	patience context.Context // of the listeners that are retiring, and of the patrol
@@ -67,7 +72,7 @@ type listener struct {
 
 // New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
 func New(listen func(network, address string) (relay.Listener, error)) *Edge {
-	e := &Edge{listen: listen}
+	e := &Edge{listen: listen, sinceDelivery: socket.SinceDelivery, SinceLapse: func() (time.Duration, bool) { return 0, false }}
 	e.serving.Store(new([]*listener))
 	e.patience, e.giveUp = context.WithCancel(context.Background())
 	go e.pairs.patrol(e.patience)

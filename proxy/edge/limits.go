@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/proxy/edge/limit"
@@ -41,22 +42,42 @@ func (e *Edge) watchIdleness(routes []*route) {
 	between := uint32(max(1, min(strictest.IdleTimeout/idleLooks, time.Minute)/limit.Tick))
 	go e.clock.Run(strictest.inUse, func(now uint32) {
 		if now%between == 0 {
-			for _, p := range e.pairs.all() {
-				p.endIfIdle()
-			}
+			e.endIdle()
 		}
 	})
 }
 
-// endIfIdle spares a pair that is still dialling, and one whose slow reader is still being sent what the kernel has.
-func (p *pair) endIfIdle() {
-	timeout := p.listener.routeFor(p.client.conn).IdleTimeout
-	if timeout == 0 || p.backend.Load() == nil || p.idleFor() < timeout+limit.Tick || p.client.socket.IsDelivering(timeout) {
-		return
+// endIdle counts no time from before the gateway was last cut off, since a client may have sent unheard.
+func (e *Edge) endIdle() {
+	sinceLapse := sync.OnceValues(e.SinceLapse)
+	for _, p := range e.pairs.all() {
+		if !p.isOverdue() {
+			continue
+		}
+		if since, lapsed := sinceLapse(); lapsed {
+			p.client.heard.Cap(&e.clock, since)
+		}
+		p.endIfIdle()
 	}
-	if p.listener.edge.pairs.has(p) {
+}
+
+// isOverdue spares a pair that is still dialling.
+func (p *pair) isOverdue() bool {
+	timeout := p.listener.routeFor(p.client.conn).IdleTimeout
+	return timeout != 0 && p.backend.Load() != nil && p.idleFor() >= timeout+limit.Tick
+}
+
+func (p *pair) endIfIdle() {
+	if p.noteDelivery(); p.isOverdue() && p.listener.edge.pairs.has(p) {
 		p.listener.metrics.idle.Inc()
 		p.client.socket.Reset()
+	}
+}
+
+// noteDelivery counts what a slow reader is sent by the kernel, long after the edge has written it.
+func (p *pair) noteDelivery() {
+	if e := p.listener.edge; p.idleFor() > 0 { // which it never is unless some listener has a timeout
+		p.client.heard.Cap(&e.clock, e.sinceDelivery(p.client.socket))
 	}
 }
 

@@ -56,10 +56,17 @@ func TestALimitRefusesNewClientsAndNoneThatHasMoved(t *testing.T) {
 	}
 }
 
+// deliveredAgo goes with setIdleFor, and comes before the first client.
+func (w *world) deliveredAgo(d time.Duration) {
+	for _, l := range []*listener{w.here, w.there} {
+		l.edge.sinceDelivery = func(socket) time.Duration { return d }
+	}
+}
+
 func TestAMoveDoesNotRestartTheIdleTime(t *testing.T) {
 	w := newWorld(t, kind{client: tls.VersionTLS13})
 	w.route.IdleTimeout = time.Hour
-	w.start()
+	w.start().deliveredAgo(2 * time.Hour)
 	client, backend := w.dial(), w.accept()
 	served := func() (p *pair) {
 		await(t, "its pair", func() bool {
@@ -109,6 +116,42 @@ func TestASlowReaderIsNotIdle(t *testing.T) {
 	p.setIdleFor(2 * time.Hour)
 	p.endIfIdle()
 	expect(t, reader, sent[1:])
+}
+
+func TestAReaderThatHasJustBeenSentItsLastByteIsNotIdle(t *testing.T) {
+	for _, then := range []func(*world){func(w *world) { w.here.edge.endIdle() }, (*world).move} {
+		w := newWorld(t, kind{})
+		w.route.IdleTimeout = time.Hour
+		reader, sender := w.start().dial(), w.accept()
+		carries(t, sender, reader)
+		p := w.here.edge.pairs.all()[0]
+		await(t, "its ACK", func() bool { return p.client.socket.Undelivered() == 0 })
+		p.setIdleFor(2 * time.Hour) // since the edge wrote it
+		then(w)
+		await(t, "its pair", func() bool { return len(w.here.edge.pairs.all()) == 1 })
+		if idle := w.here.edge.pairs.all()[0].idleFor(); idle > patience {
+			t.Fatal("it has been idle for", idle)
+		}
+		carries(t, reader, sender)
+	}
+}
+
+func TestIdleTimeCountsOnlySinceTheGatewayWasCutOff(t *testing.T) {
+	w := newWorld(t, kind{})
+	w.route.IdleTimeout = time.Hour
+	w.start().deliveredAgo(2 * time.Hour)
+	client, backend := w.dial(), w.accept()
+	e := w.here.edge
+	look := func(sinceLapse time.Duration) {
+		carries(t, client, backend)
+		e.SinceLapse = func() (time.Duration, bool) { return sinceLapse, true }
+		e.pairs.all()[0].setIdleFor(2 * time.Hour)
+		e.endIdle()
+	}
+	look(0)
+	look(59 * time.Minute)
+	look(61 * time.Minute)
+	expectEnd(t, client, syscall.ECONNRESET)
 }
 
 func TestAFailedHandshakeIsCountedByItsReason(t *testing.T) {

@@ -34,7 +34,7 @@ type socket interface {
 	Failed() bool
 	HasInput() bool
 	Undelivered() int
-	IsDelivering(within time.Duration) bool
+	SinceDelivery() time.Duration
 	Silences() (client, backend time.Duration)
 	CloseWrite() error
 	Reset()

@@ -27,6 +27,7 @@ func (p *pair) Save() ([]byte, error) {
 	defer p.Close()
 	s := state{client: p.client.progress, leg: p.leg.progress}
 	if m := p.backend.Load(); m != nil {
+		p.noteDelivery()
 		s.backend, s.idle = m.Address(), p.idleFor()
 	}
 	if secure, ok := p.leg.conn.(*relaytls.Conn); ok {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -35,7 +33,7 @@ func (s *settings) checkAllowed() (leavesNone bool, _ error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
-	refused, err := workerlink.Forbidden(ctx, cmp.Or(os.Getenv("RELAY_AGENT"), workerlink.DefaultSocket), question)
+	refused, err := workerlink.Forbidden(ctx, agentPath(), question)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot check that the agent allows the backends", "error", err)
 	}

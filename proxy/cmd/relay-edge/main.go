@@ -60,6 +60,7 @@ func run(s *settings, reloads <-chan os.Signal) error {
 	signal.Notify(stops, syscall.SIGTERM, os.Interrupt)
 	signal.Ignore(syscall.SIGPIPE) // connections outlive whoever reads the log
 	p := &process{edge: edge.New(edge.Listening.Listen), metrics: new(metricsServer)}
+	p.edge.SinceLapse = sinceLapse
 	if err := p.apply(s); err != nil {
 		return err
 	}

@@ -40,6 +40,14 @@ func (s *Stamp) Renew(c *Clock) {
 // SetAge sets it to so long ago.
 func (s *Stamp) SetAge(c *Clock, age time.Duration) { s.at.Store(c.ticks.Load() - uint32(age/Tick)) }
 
+// Cap makes it no older than age.
+func (s *Stamp) Cap(c *Clock, age time.Duration) {
+	at := s.at.Load()
+	if now := c.ticks.Load(); time.Duration(now-at)*Tick > age {
+		s.at.CompareAndSwap(at, now-uint32(age/Tick)) // or it has just been renewed
+	}
+}
+
 // Age is how long ago it was, to within a tick.
 func (s *Stamp) Age(c *Clock) time.Duration {
 	at := s.at.Load() // first, or it could be after now

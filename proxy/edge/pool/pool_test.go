@@ -3,12 +3,14 @@ package pool
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -197,4 +199,53 @@ func TestASuspectIsCheckedAtOnce(t *testing.T) {
 	status.Store(http.StatusServiceUnavailable)
 	m.Suspect()
 	await(t, "it to be down", func() bool { verdict, _ := m.standing(); return verdict == health.Unwilling })
+}
+
+func TestAFailedDialChangesNoOtherClientsBackendBySource(t *testing.T) {
+	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: "10.0.0.1:80"}, {Address: "10.0.0.2:80"}}, Balance: balance.Source}, nil)
+	search := p.Search(client)
+	own, _ := search.Next()
+	search.Failed(own, 10*time.Second, errors.New("timed out"))
+	if next, ok := search.Next(); !ok || next.Member == own.Member {
+		t.Error("that client tries no other")
+	}
+	expectChosen(t, p, own.Address())
+}
+
+func TestAFailedDialLeavesLaterPairsAbleToMove(t *testing.T) {
+	p := start(t, new(zone).registry("10.0.0.1 fd00::1"), Settings{Backends: []Entry{{Address: "app:80"}}}, nil)
+	for range 2 {
+		search := p.Search(client)
+		a, _ := search.Next()
+		for ; a.MustMove && a.addr.Addr().Is6(); a, _ = search.Next() {
+			search.PutOff(a)
+		}
+		if a.Address() != "10.0.0.1:80" {
+			t.Fatal("it dials", a.Address(), "from the host")
+		}
+		search.Failed(a, time.Hour, errors.New("timed out"))
+	}
+}
+
+func TestABackendThatRefusesIsTakenOutAndPutBack(t *testing.T) {
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err = errors.Join(err, syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})); err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Close(fd)
+	name, _ := syscall.Getsockname(fd)
+	flaky := fmt.Sprint("127.0.0.1:", name.(*syscall.SockaddrInet4).Port)
+	sound, _ := startWeb(t)
+	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: flaky}, {Address: sound}}, CheckInterval: 20 * time.Millisecond}, nil)
+	p.members[1].count(1000)
+	await(t, "it to be passed over", func() bool { return chosen(p, 1) == sound })
+	search := p.Search(client)
+	search.tried = p.members[1:]
+	if last, _ := search.Next(); last.Address() != flaky || last.Worthwhile.Err() != nil {
+		t.Fatal("it is not even the last resort")
+	}
+	if err := syscall.Listen(fd, 4096); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "it to be chosen", func() bool { return chosen(p, 1) == flaky })
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/proxy/edge/balance"
 	"github.com/tidewater/relay/proxy/edge/health"
 )
 
@@ -89,7 +90,8 @@ func (s *Search) choose() *Member {
 
 // rank counts what speaks against a member. Each fault outweighs all those after it.
 func (s *Search) rank(m *Member, now time.Time) (rank int) {
-	for _, fault := range [...]bool{m.verdict == health.Unreachable, m.verdict == health.Unwilling, now.Before(m.avoidUntil), m.entry.Backup, s.shuns(m)} {
+	shunned := s.shuns(m) // a pair that can never move is worse than a dial that may fail again
+	for _, fault := range [...]bool{m.verdict == health.Unreachable, m.verdict == health.Unwilling, shunned || now.Before(m.avoidUntil), m.entry.Backup, shunned} {
 		if rank *= 2; fault {
 			rank++
 		}
@@ -116,6 +118,9 @@ func (s *Search) Failed(a Attempt, took time.Duration, err error) {
 	a.failures.Inc()
 	a.warnings.Do(func() { slog.Warn("cannot connect to a backend", "backend", a.text, "error", err) })
 	s.tried = append(s.tried, a.Member)
+	if s.pool.settings.Balance == balance.Source {
+		return // no other process knows of this dial, and all must choose alike
+	}
 	s.pool.mu.Lock()
 	defer s.pool.mu.Unlock()
 	a.avoidUntil = time.Now().Add(max(leastAvoidance, avoidanceFactor*took))

@@ -217,6 +217,7 @@ func serve(ctx context.Context, c Config, h *host.Host, memo member.Memo, metric
 	for _, run := range append(publisher.Jobs(h, resetter),
 		h.Keep, loop.searcher.Run, own.follow, load.Run, balancing.Run, neighbour.Run,
 		func(ctx context.Context) { spareFromLapses(ctx, h, layout, c.Log) },
+		func(ctx context.Context) { workers.lapses.follow(ctx, h.Gate) },
 		func(ctx context.Context) { drainer.Lend(ctx, self, memory) },
 		func(ctx context.Context) { admission.watch(ctx, mail, c.Log) },
 		func(ctx context.Context) { c.Monitor.Watch(ctx, server.sample) },

@@ -25,7 +25,7 @@ func (s *workerServer) answerCheck(w *worker, check *workerlink.Check) error {
 	}
 	w.user = s.ops.users.withID(w.uid).name
 	answer := call(s.mail, func(l *loop) *workerlink.Checked {
-		dialer, answer := l.dialer.Dialer, &workerlink.Checked{}
+		dialer, answer := l.dialer.Dialer, &workerlink.Checked{SinceLapse: s.lapses.since()}
 		if check.AnyUser && w.uid == root {
 			dialer.Allowed = dialer.Allowed.ForAnyUser()
 		}

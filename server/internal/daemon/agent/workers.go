@@ -28,6 +28,7 @@ type workerServer struct {
 	counters *counters
 	log      *slog.Logger
 	quota    linkQuota
+	lapses   lapses
 	lastID   atomic.Uint64
 }
 
