@@ -446,6 +446,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [The chat's speakers could not move while its log was away](chat-speakers-could-not-move.md)
 - [Chaos: a client that is cut from its front](cut-from-a-front.md)
 - [Two faults that the edge passed on wrongly](edge-a-cut-and-a-bare-fin.md)
+- [The edge ended pairs that were not idle, and one failed dial outlasted its fault](edge-idle-and-avoidance.md)
 - [A member of the store served corrupt data for ever](etcd-corruption-checks.md)
 - [A stale read emptied the store, and a bumped backup did not](etcd-stale-reads-and-bumped-backups.md)
 - [Tests that failed only sometimes](flaky-tests.md)

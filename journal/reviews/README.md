@@ -17,6 +17,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Documents that disagreed](documents-that-disagreed.md)
 - [Eased tests, restored](eased-tests-restored.md)
 - [A test of the edge and its legs, after B3 to B19](edge-and-legs-after-their-fixes.md)
+- [The tests that the edge's pools changed](edge-tests.md)
 - [Installing 0.2.0, and opening what came before](installing-0.2.0.md)
 - [Twenty-two known issues: which are limits?](limits-and-plain-linux.md)
 - [Limits that were bugs](limits-that-were-bugs.md)
