@@ -24,7 +24,7 @@ func (l *Listener) answer(handoff, cookie uint64, say func(*workerlink.Entry)) {
 }
 
 func (l *Listener) decline(handoff, cookie uint64, reason string) {
-	l.answer(handoff, cookie, func(e *workerlink.Entry) { e.Declined, e.Reason = true, sendable(reason) })
+	l.answer(handoff, cookie, func(e *workerlink.Entry) { e.Declined, e.Reason = true, workerlink.Sendable(reason) })
 }
 
 // give answers a pending Yield, whose link is therefore still there, and takes over fds.

@@ -24,7 +24,7 @@ func (l *Listener) reportKept(y *workerlink.Yield) {
 			continue
 		}
 		if byReason[reason] == nil {
-			byReason[reason] = &workerlink.Kept{Reason: sendable(reason), ForNow: reason == reasonStaying}
+			byReason[reason] = &workerlink.Kept{Reason: workerlink.Sendable(reason), ForNow: reason == reasonStaying}
 			m.GetDeclined().Kept = append(m.GetDeclined().Kept, byReason[reason])
 		}
 		byReason[reason].Sockets = append(byReason[reason].Sockets, s.cookie)

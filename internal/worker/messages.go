@@ -5,15 +5,11 @@ package worker
 import (
 	"errors"
 	"net/netip"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
-
-// maxReason bounds a reason, which may quote the application's error.
-const maxReason = 512
 
 func helloMessage(l *Listener, listening bool) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Hello{Hello: &workerlink.Hello{
@@ -85,9 +81,4 @@ func declinedMessage(y *workerlink.Yield) *workerlink.Message {
 	return &workerlink.Message{Body: &workerlink.Message_Declined{Declined: &workerlink.Declined{
 		Handoff: y.GetHandoff(), Socket: y.GetSocket(), Reason: reasonUnknown,
 	}}}
-}
-
-// sendable is needed because a string that is not UTF-8 cannot be encoded, and would end the link.
-func sendable(reason string) string {
-	return strings.ToValidUTF8(reason[:min(len(reason), maxReason)], "?")
 }

@@ -159,7 +159,7 @@ func declinedBecause(text string) reason.Reason {
 	if text == workerlink.InHandshake {
 		return reason.Handshake.Because(text)
 	}
-	return reason.Application.Because(cmp.Or(text, "its worker declined"))
+	return reason.Application.Because(cmp.Or(workerlink.Sendable(text), "its worker declined"))
 }
 
 func (s *reader) hearOpened(w *worker, o *workerlink.Opened) error {

@@ -68,7 +68,7 @@ func (l *loop) hearDeclined(w *worker, d *workerlink.Declined) {
 	}
 	kept := map[handoff.SocketID]reason.Reason{}
 	for _, k := range d.Kept {
-		why := reason.Other.Because(k.Reason)
+		why := reason.Other.Because(workerlink.Sendable(k.Reason))
 		if k.ForNow {
 			why = reason.Busy.Becausef("the server on port %d has kept them here since the dry run began, as for a long request", w.port)
 		}
