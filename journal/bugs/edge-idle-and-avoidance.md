@@ -36,3 +36,9 @@ That is two system calls in a move, and only if some listener has a timeout.
 
 The heal is too early to count from: TCP doubles its waits, so after a cut of 15 s a client next tries at about 26 s. The agent therefore adds the length of the cut, up to two minutes.
 With no agent the edge knows of no cut, since otherwise no idle pair would end while it is stopped.
+
+## What else was tried, and held
+
+- 4,000 clients on six processes went through six drains, restarts and rebalances, with reloads, a `retire` and a `max-connections` of 100. No address had two backends, and no live pair was lost or refused. With a timeout of 20 s, 1,042 idle pairs ended after 20.1 to 21.5 s.
+- A name with both families was dialled by IPv6 where only that has egress. It gained an address and then had no answer, and its 384 pairs moved.
+- The backends of vanished clients were told after 157 s, and after 197 s where the pair was moved at 40 s. The kernel's time of the last ACK begins again in a restored socket. That is bounded for each move, so it is only documented.
