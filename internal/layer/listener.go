@@ -227,7 +227,9 @@ func (l *listener) handshake(inner relay.Conn, closing, overdue <-chan struct{})
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	tab := new(Tab)
-	ctx = context.WithValue(ctx, tabKey{}, tab)
+	// The protocol hears of the end only once a drain has, since crypto/tls then closes the connection.
+	protocols, interrupt := context.WithCancelCause(context.WithValue(context.Background(), tabKey{}, tab))
+	defer interrupt(nil)
 	go func() { cancel(l.await(inner, tab, closing, overdue, ctx.Done())) }()
 	// Closing, unlike a deadline, also frees a drain from a hook that is stuck.
 	closed := make(chan struct{})
@@ -236,6 +238,7 @@ func (l *listener) handshake(inner relay.Conn, closing, overdue <-chan struct{})
 		if errors.Is(context.Cause(ctx), errOverdue) {
 			Base(inner).GiveUp()
 		}
+		interrupt(context.Cause(ctx))
 		_ = inner.Close()
 	})
 	defer func() {
@@ -244,7 +247,7 @@ func (l *listener) handshake(inner relay.Conn, closing, overdue <-chan struct{})
 		}
 	}()
 
-	conn, err := l.protocol.Handshake(ctx, inner)
+	conn, err := l.protocol.Handshake(protocols, inner)
 	if !keep() {
 		err = context.Cause(ctx)
 		<-closed // if Stay ended first, this would count as a server that closes instead of moving
