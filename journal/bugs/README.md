@@ -452,6 +452,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A stale read emptied the store, and a bumped backup did not](etcd-stale-reads-and-bumped-backups.md)
 - [Tests that failed only sometimes](flaky-tests.md)
 - [Longer batches halved a serial publisher's rate](longer-batches-halved-a-publisher.md)
+- [A drain spent its notice before it knew that it would need it](notice-spent-before-it-was-needed.md)
 - [An agent with no descriptor left could publish nothing](no-descriptor-for-the-memo.md)
 - [A parked handler's `Ready` was called without cause during a move](parked-needless-ready.md)
 - [A tuple is reserved for the handshake that is waited for](reserved-tuples.md)
@@ -460,3 +461,4 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A 3 s outage that cost 13 s](slow-restarts.md)
 - [The adoption guide's proxy turned a reset into a FIN](the-guides-proxy-hid-a-reset.md)
 - [Tidewater's worker exited with its clients](tidewater-exited-with-its-clients.md)
+- [A drain ended TLS handshakes and did not count them](tls-handshakes-went-uncounted.md)

@@ -60,7 +60,7 @@ Giving way to a burst is not safe by itself: it once lost clients that there was
 Two things that a flat-out drain had hidden came to light by reading, and each has a test. A second command's sooner deadline was ignored, which now cost time. And each handoff set the next one's
 time from its own start, so timers of 2 ms held a million to 24,000 a second.
 
-**What it costs.** Servers hear that a drain is waiting for them only once the buckets have gone, so connections that cannot move get less of the notice. And a target takes 1,024 handoffs that the store has yet to confirm,
+**What it costs.** Servers hear that a drain is waiting for them only once the buckets have gone, so connections that cannot move got less of the notice. That, and the 3,300, [both missed deadlines](../bugs/notice-spent-before-it-was-needed.md), and were changed. And a target takes 1,024 handoffs that the store has yet to confirm,
 which is now about 60,000 connections, and was 130,000.
 
 ## The store, and the end of a drain

@@ -13,6 +13,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Changed tests, the fifth time](changed-tests-5.md)
 - [Changed tests, the sixth time, and four open bugs](changed-tests-6.md)
 - [The changed tests of drains and refusals](changed-tests-of-drains-and-refusals.md)
+- [The tests that lanes and streams changed](changed-tests-of-lanes-and-streams.md)
 - [Changed tests of the proxy, the handshakes and the restored ones](changed-tests-of-the-proxy.md)
 - [Documents that disagreed](documents-that-disagreed.md)
 - [Eased tests, restored](eased-tests-restored.md)

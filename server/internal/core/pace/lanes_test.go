@@ -90,7 +90,7 @@ func TestOnlyADrainThatMustChoosePutsTimeBeforeStall(t *testing.T) {
 	h := hosts{cores: 2, each: 45 * µs, bucket: Batch}
 	_, early := h.drain(OnNotice(epoch, time.Minute, 20_000), 0, 20_000)
 	_, last := h.drain(OnNotice(epoch, time.Minute, 20_000), 50*time.Second, 20_000)
-	if early > 6*ms || last < 4*early || last > longestBudget*11/10 {
+	if early > 6*ms || last < 4*early || last > longestBudget {
 		t.Errorf("a freeze took %v, and %v when time was running out", early, last)
 	}
 }

@@ -51,7 +51,9 @@ type Pace struct {
 
 	total   int
 	spent   int
-	next    time.Time // by the rate of catching up
+	moved   int
+	frozen  time.Duration // the sum of the freezes that moved those
+	next    time.Time     // by the rate of catching up
 	lanes   lanes
 	hurried bool
 }
@@ -151,8 +153,12 @@ func (p *Pace) Begin(now time.Time, b placement.Batch) {
 	}
 }
 
-// Left is the work that has yet to begin.
-func (p *Pace) Left() int { return max(p.total-p.spent, 0) }
+// SurelyEndsIn reports whether the rest would be done in that time on a busy host, and also one
+// handoff after another at the speed seen so far. Until some connections have moved, nothing is sure.
+func (p *Pace) SurelyEndsIn(left time.Duration) bool {
+	rest := max(p.total-p.spent, 0)
+	return p.moved >= Batch && max(Longest(rest), p.frozen/time.Duration(p.moved)*time.Duration(rest)+ForFronts) <= left
+}
 
 // HasRoom reports whether another handoff may join those under way.
 func (p *Pace) HasRoom(now time.Time) bool { return p.lanes.hasRoom(p.terms(now)) }
@@ -162,6 +168,7 @@ func (p *Pace) End(now time.Time, b placement.Batch, d handoff.Decided) {
 	if d.Outcome != handoff.Committed {
 		p.spent -= work(b) // it will have to be done again
 	}
+	p.moved, p.frozen = p.moved+d.Moved, p.frozen+d.Frozen
 	p.lanes.end(b, d, p.terms(now))
 }
 

@@ -52,7 +52,7 @@ func (g *swellingGateway) Handoff(buckets []steering.Bucket, _ int) handoff.Deci
 	for _, b := range buckets {
 		delete(g.left, b)
 	}
-	return handoff.Decided{Outcome: handoff.Committed, Frozen: 20 * time.Millisecond}
+	return handoff.Decided{Outcome: handoff.Committed, Moved: 3 * len(buckets), Frozen: 20 * time.Millisecond}
 }
 
 func (*swellingGateway) Others(context.Context) ([]fleet.Gateway, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/pace"
+	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
 const (
@@ -51,6 +52,44 @@ func (op *Operation) isLastChance() bool { return op.deadline > 0 && op.goingDow
 // isShortOfTime reports whether so much work might take a busy host past its deadline.
 func (op *Operation) isShortOfTime(work int) bool {
 	return op.deadline > 0 && pace.Longest(work) > op.timeLeft()
+}
+
+// mayGiveWay reports whether a deadline leaves time to wait out a burst.
+func (op *Operation) mayGiveWay(pacer *pace.Pace) bool {
+	return op.deadline == 0 || pacer.SurelyEndsIn(op.timeLeft())
+}
+
+// watchForHindrance ends the spreading once anything seems unable to move. Its server is told, and it is
+// evicted, only when the last bucket has gone, and nobody knows how long that will take.
+func (op *Operation) watchForHindrance(ctx context.Context) {
+	look := op.gateway.Inventories(ctx)
+	if sleep(ctx, lookInterval); ctx.Err() != nil {
+		return
+	}
+	op.hindered.Store(look().hinders())
+	// What a server or a target refuses shows only once it has been tried.
+	for before := (State{}); ctx.Err() == nil && !op.hindered.Load(); sleep(ctx, lookInterval) {
+		s := op.gateway.State()
+		if s.Buckets == 0 {
+			return
+		}
+		for why := range s.Blockers {
+			if before.Blockers[why] > 0 && why.Code != reason.Handshake && why.Code != reason.Busy {
+				op.hindered.Store(true)
+			}
+		}
+		before = s
+	}
+}
+
+// hinders leaves out handshakes, which a deadline gives up in time.
+func (inv Inventory) hinders() bool {
+	for _, o := range inv.Obstacles {
+		if o.Why.Code != reason.Handshake {
+			return true
+		}
+	}
+	return len(inv.Absent)+len(inv.Unaccepted)+len(inv.Unclosed) > 0
 }
 
 // hopesForTarget reports whether the rest of a deadline is worth spending on a gateway that takes nothing just now.

@@ -55,6 +55,9 @@ func (op *Operation) drain(ctx context.Context) error {
 
 	total := pace.Work(op.before.Connections, op.before.Buckets)
 	pacer := pace.FlatOut(op.begun, pace.DrainSlack, total)
+	if op.deadline > 0 {
+		go op.watchForHindrance(ctx)
+	}
 	if op.isLastChance() {
 		op.awaitOthersWarned(ctx, total)
 		pacer = pace.OnNotice(time.Now(), op.timeLeft(), total)

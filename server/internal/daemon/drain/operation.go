@@ -51,6 +51,7 @@ type Operation struct {
 	lends     atomic.Bool // the gateway cannot serve a port, so its handoffs are a loan, which has no pace
 	hasLent   atomic.Bool // or they were
 	rushed    atomic.Bool // a later request has a sooner deadline
+	hindered  atomic.Bool // it has a deadline, and will have to wait for something once its buckets have gone
 	evicting  atomic.Bool // some request lets it evict
 	limited   atomic.Bool // some request lets it give up handshakes
 	outOfTime atomic.Bool // and it can wait for them no longer

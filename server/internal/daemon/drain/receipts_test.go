@@ -22,8 +22,12 @@ import (
 type unaccounted struct{ Gateway }
 
 func (unaccounted) Accounts() map[netip.Addr]handoff.Account { return nil }
-func (unaccounted) OpenAccounts()                            {}
-func (unaccounted) WaiveReceipts()                           {}
+func (unaccounted) Inventories(context.Context) func() Inventory {
+	return func() Inventory { return Inventory{} }
+}
+
+func (unaccounted) OpenAccounts()  {}
+func (unaccounted) WaiveReceipts() {}
 
 var three = []placement.Target{
 	{Peer: steering.Peer{Addr: netip.MustParseAddr("10.0.0.2")}},

@@ -58,14 +58,14 @@ func (op *Operation) execute(ctx context.Context, plan *plan, pacer *pace.Pace, 
 	for shut := true; ; {
 		op.updateCredit(pacer, shut)
 		shut = false
-		pacer.Rush(op.lends.Load() || op.rushed.Load())
+		pacer.Rush(op.lends.Load() || op.rushed.Load() || op.hindered.Load())
 		var again <-chan time.Time
 		var stop <-chan struct{}
 		if more := ctx.Err() == nil && plan.remains() && (op.cutOff == nil || op.isLastChance()); !more && running == 0 {
 			return r
 		} else if more && pacer.HasRoom(time.Now()) {
 			now := time.Now()
-			b, rest, why := choose(now, plan, pacer, &op.credit, op.bursting.Load() && !op.isShortOfTime(pacer.Left()))
+			b, rest, why := choose(now, plan, pacer, &op.credit, op.bursting.Load() && op.mayGiveWay(pacer))
 			if rest == 0 {
 				running, gaveWayAt = running+1, time.Time{}
 				op.credit.begin(b)
