@@ -94,3 +94,14 @@ func TestARebootInARollLeavesPlannersNothingToDo(t *testing.T) {
 		}
 	}
 }
+
+// The second planner's census shows none of the first one's shares, so it deals the same bucket.
+func TestAPlannerThatWasPausedInMidDealCannotDealABucketAgain(t *testing.T) {
+	e, gw1, gw2 := startFleet(t)
+	gw3 := e.join(joinRequest(3, 7))
+	resume, err := e.Begin(e.ctx, e.planFor(gw2, gw1), buckets)
+	e.check(err)
+	e.check(e.carryOut(e.planFor(gw3, gw1)))
+	e.expect(resume(), store.ErrConflict)
+	e.check(gw2.Check(e.ctx))
+}

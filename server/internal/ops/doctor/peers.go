@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
@@ -92,9 +93,22 @@ func (e *exam) checkPeers() Finding {
 	if e.Role == Front {
 		called, port = Front, wire.FrontPort
 	}
+	count, silence := e.answersOf(called)
+	if silence != "" {
+		return fail(silence, letThrough(port))
+	}
+	if e.Role == Gateway && len(e.members.Gateways) > placement.PlanningAgents {
+		if _, silence := e.answersOf(Front); silence != "" {
+			return warn(silence+"; in a fleet this large the fronts plan failovers, which take longer without them", letThrough(wire.FrontPort))
+		}
+	}
+	return ok("%d %ss answer on TCP %d", count, called, port)
+}
+
+// answersOf returns how many other daemons of a role were called, and says which of them did not answer, if any.
+func (e *exam) answersOf(called Role) (count int, silence string) {
 	var silent []peer
 	var first error
-	count := 0
 	for _, r := range e.replies {
 		if r.role != called || e.isSelf(r.peer) {
 			continue
@@ -105,11 +119,14 @@ func (e *exam) checkPeers() Finding {
 			}
 		}
 	}
-	if len(silent) > 0 {
-		return fail(fmt.Sprintf("no answer from %s (%s)", names(silent), status.Convert(first).Message()),
-			fmt.Sprintf("let TCP %d through from here, and run the doctor there", port))
+	if len(silent) == 0 {
+		return count, ""
 	}
-	return ok("%d %ss answer on TCP %d", count, called, port)
+	return count, fmt.Sprintf("no answer from %s (%s)", names(silent), status.Convert(first).Message())
+}
+
+func letThrough(port int) string {
+	return fmt.Sprintf("let TCP %d through from here, and run the doctor there", port)
 }
 
 func (e *exam) checkLease() Finding {
