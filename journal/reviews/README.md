@@ -22,6 +22,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Installing 0.2.0, and opening what came before](installing-0.2.0.md)
 - [Twenty-two known issues: which are limits?](limits-and-plain-linux.md)
 - [Limits that were bugs](limits-that-were-bugs.md)
+- [The planner's changed tests: a second reading](planner-changed-tests.md)
 - [The first repeat of the promise check](promise-check-1.md)
 - [The second repeat of the promise check](promise-check-2.md)
 - [The third repeat of the promise check](promise-check-3.md)
