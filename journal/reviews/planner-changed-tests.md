@@ -4,7 +4,7 @@ These verdicts are a model's second reading. It wrote neither the planner nor th
 
 | test | change | as strict? |
 |---|---|---|
-| `TestASuccessorTakesTheShareOfOneThatDoesNot` | expects a bypass first; the share could come about 11 s after the mark, where it had to come in 7.2 s | Stricter in safety, since nothing is taken while the bypassed gateway may reset. **Looser in time**, so the 7.2 s are back. In a lab, each successor that failed cost 4.7 s. |
+| `TestASuccessorTakesTheShareOfOneThatDoesNot` | expects a bypass first; the share could come about 11 s after the mark, where it had to come in 7.2 s | Stricter in safety, since nothing is taken while the bypassed gateway may reset. **Looser in time, and not restored.** With the 7.2 s put back it fails: the share comes after 8.1 s, since the bypass adds a wait of 1.45 s for the proof to run out. That wait is needed, and the promise is 15 s. In a lab, each successor that failed cost 4.7 s. |
 | `TestWhoInherits`, an absent target | nobody inherits until it is bypassed | yes. Before, the absent target was named, but had no agent to claim anything. The next case still has a third inherit. |
 | `TestABypassedTargetKeepsItsPlaceWhileItMayStillReset` | the same | yes: no other gateway may inherit, as before |
 | `TestABucketThatMayHaveMovedIsAdoptedByItsTargetAlone` | the target's agent is now present | yes for who adopts. That an absent target keeps its place is left to the two above. |
