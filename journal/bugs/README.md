@@ -445,6 +445,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K19c: a drain did not ask again after a cut](chaos-2774997.md)
 - [Chaos seed 9309600: SYNs that were held for ten seconds (K15b, K19b)](chaos-9309600.md)
 - [The chat's speakers could not move while its log was away](chat-speakers-could-not-move.md)
+- [`--connections` made a fleet that held three pairs](connections-outgrew-the-egress.md)
 - [Chaos: a client that is cut from its front](cut-from-a-front.md)
 - [Two faults that the edge passed on wrongly](edge-a-cut-and-a-bare-fin.md)
 - [The edge ended pairs that were not idle, and one failed dial outlasted its fault](edge-idle-and-avoidance.md)

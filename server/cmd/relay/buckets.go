@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/ops/doctor"
 )
 
@@ -28,6 +29,18 @@ func bucketsFor(gateways int) uint32 {
 
 func bucketsForConnections(connections uint32, gateways int) uint32 {
 	return powerOfTwoBuckets(max(int(connections+perBucket-1)/perBucket, leastPerGateway*max(gateways, 2)))
+}
+
+// checkEgressFills refuses buckets that were chosen for more connections than the egress addresses have tuples for.
+// Such a fleet would hold far fewer pairs than one with fewer buckets, for good.
+func checkEgressFills(layout steering.Layout) error {
+	for _, prefix := range layout.Egress {
+		if ample := layout.AmpleBits(prefix.Addr()); prefix.Bits() > ample {
+			return fmt.Errorf("%v is too few egress addresses for the %d buckets that --connections needs: give a /%d, or leave --connections out",
+				prefix, layout.Buckets, ample)
+		}
+	}
+	return nil
 }
 
 func powerOfTwoBuckets(atLeast int) uint32 { return 1 << bits.Len(uint(min(atLeast, maxBuckets)-1)) }

@@ -37,6 +37,9 @@ func newInitCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("connections") {
 				layout.Buckets = bucketsForConnections(connections, max(int(size), len(gateways)))
+				if err := checkEgressFills(layout); err != nil {
+					return cli.BadUsage(err)
+				}
 			} else if cmd.Flags().Changed("fleet-size") {
 				layout.Buckets = bucketsFor(max(int(size), len(gateways)))
 			} else if !cmd.Flags().Changed("buckets") {

@@ -50,6 +50,11 @@ It makes the fleet's certificates, and a file for each host, in a new directory.
 			if err := checkAddresses(steering.Layout{VIPs: f.VIPs, Egress: f.Egress, Buckets: 1}, slices.Collect(maps.Values(f.Hosts))); err != nil {
 				return cli.BadUsage(err)
 			}
+			if connections > 0 { // now, and not at the init, when every host has these addresses
+				if err := checkEgressFills(steering.Layout{Egress: f.Egress, Buckets: bucketsForConnections(connections, len(f.Hosts))}); err != nil {
+					return cli.BadUsage(err)
+				}
+			}
 			if err := f.WriteTickets(dir); err != nil {
 				return err
 			}
