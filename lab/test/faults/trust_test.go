@@ -315,3 +315,26 @@ func TestAKeyIsDroppedOnlyOnceEveryNodeHasTheNext(t *testing.T) {
 	r.MustRelay("rekey") // which need not wait for that one
 	r.ExpectEchoes(conns)
 }
+
+func TestARemovalSparesWhoeverElseUsesItsCertificate(t *testing.T) {
+	r := rig.Start(t, lab.Options{Gateways: 4, Fronts: 1, Workers: 1, EchoOnly: true})
+	conns, nodes := r.Connect(20), r.MustStatus()
+	authority, err := pki.OpenAuthority(r.Dir() + "/authority")
+	r.Check(err)
+	for _, pair := range [][2]string{{"front1", "gw3"}, {"store1", "gw4"}} {
+		stays, goes := pair[0], pair[1]
+		r.Check(authority.IssueFor(pki.Lifetime, fleet.AllRoles&^fleet.OperatorRole, certsOf(r, stays), stays, nodes.Node(stays).Addrs[0], nodes.Node(goes).Addrs[0]))
+		r.Do("restart-agent", stays)
+		r.MustRelay("drain", goes)
+		r.Do("kill-agent", goes)
+		r.MustRelay("remove", goes)
+	}
+	if got := r.Relay("certs", "revoke", nodes.Node("gw4").Addrs[0].String()); got.Code != 1 || !strings.Contains(got.Stderr, "a member of the store is running") {
+		t.Errorf("it should not revoke the certificate of the store: %+v", got)
+	}
+	if got := r.Relay("certs", "revoke", "store1"); !strings.Contains(got.Stdout, "only an operator of that name") {
+		t.Errorf("it should say that the store's certificate still works: %+v", got)
+	}
+	r.MustRelay("drain", "gw1")
+	r.ExpectEchoes(conns)
+}

@@ -90,20 +90,25 @@ func newRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke NAME|ADDRESS",
 		Short: "Revoke an operator's certificates, or a host's",
-		Long: `Revoke the certificates that have been issued so far to the operator with that name, or for a node
-or an address, and run 'relay rekey'. One that is issued later works.
+		Long: `Revoke the certificates that have been issued so far to the operator with that name, or for a gateway,
+a front or an address, and run 'relay rekey'. One that is issued later works.
 
 A node that is running keeps its clients, but can reach neither the store nor its peers, and so holds the new key up.
 Give it a new certificate and run 'relay rekey', or else power it off and run 'relay remove'.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.withFleet(func(c *admin.Client) error {
-				if err := c.Revoke(cmd.Context(), args[0]); err != nil {
+				isHost, err := c.Revoke(cmd.Context(), args[0])
+				if err != nil {
 					return err
 				} else if err := c.Rekey(cmd.Context()); err != nil {
 					return fmt.Errorf("the revocation is stored, but %w", err)
 				}
-				return flags.report(map[string]string{"name": args[0], "state": "revoked"}, "Revoked the certificates of %s.", args[0])
+				done := "Revoked the certificates of %s."
+				if !isHost {
+					done = "No gateway or front is called %s, so only an operator of that name is revoked. To revoke any other host, give its address."
+				}
+				return flags.report(map[string]string{"name": args[0], "state": "revoked"}, done, args[0])
 			})
 		},
 	}

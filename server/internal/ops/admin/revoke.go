@@ -14,10 +14,10 @@ import (
 
 // Revoke voids the certificates that have been issued so far for an operator, a node or an address.
 // A node that is running loses the store and its peers, and no client, until it has a new one.
-func (c *Client) Revoke(ctx context.Context, holder string) error {
+func (c *Client) Revoke(ctx context.Context, holder string) (isHost bool, _ error) {
 	m, err := c.Members(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	addr, _ := netip.ParseAddr(holder) // or it is a name
 	if node, err := RolesOf(m, holder); err == nil {
@@ -28,18 +28,19 @@ func (c *Client) Revoke(ctx context.Context, holder string) error {
 	}
 	switch {
 	case holder == "":
-		return errors.New("no certificate has an empty name")
+		return false, errors.New("no certificate has an empty name")
 	case slices.Contains(pki.Holders(c.id.Certificate()), holder):
-		return fmt.Errorf("this command runs with the certificate of %s, and could not finish: use one with another name", holder)
-	case addr.IsValid() && c.storeRunsAt(ctx, addr):
-		return fmt.Errorf("a member of the store is running at %s, and the store may need it: stop it first", holder)
+		return false, fmt.Errorf("this command runs with the certificate of %s, and could not finish: use one with another name", holder)
+	case addr.IsValid() && (c.storeRunsAt(ctx, addr) || c.playedWith(ctx, fleet.Members{}, addr).HasAny(fleet.StoreRole)):
+		return false, fmt.Errorf("a member of the store is running at %s, and the store may need it: stop it first", holder)
 	case addr.IsValid():
-		return c.revoke(ctx, holder, fleet.AllRoles)
+		return true, c.revoke(ctx, holder, fleet.AllRoles)
 	}
-	return c.revoke(ctx, holder, fleet.OperatorRole) // a node may have this name in its certificate, and another in the fleet
+	return false, c.revoke(ctx, holder, fleet.OperatorRole) // a node may have this name in its certificate, and another in the fleet
 }
 
 // rolesLeft returns those that a host still plays, once its gateway or its front has been removed.
+// It may play them at another address, for a certificate can have several, and is revoked whole.
 func (c *Client) rolesLeft(ctx context.Context, m fleet.Members, host netip.Addr, removed fleet.Roles) (left fleet.Roles) {
 	if _, found := m.At(host); found {
 		left |= fleet.GatewayRole
@@ -47,8 +48,8 @@ func (c *Client) rolesLeft(ctx context.Context, m fleet.Members, host netip.Addr
 	if slices.ContainsFunc(m.Fronts, func(f fleet.Front) bool { return f.Addr == host }) {
 		left |= fleet.FrontRole
 	}
-	if left &^= removed; left != 0 {
-		return fleet.AllRoles &^ removed
+	if left = left&^removed | c.playedWith(ctx, m, host); left.HasAny(fleet.GatewayRole | fleet.FrontRole) {
+		return left | fleet.AllRoles&^removed
 	} else if c.storeRunsAt(ctx, host) {
 		left = fleet.StoreRole
 	}

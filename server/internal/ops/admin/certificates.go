@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/control/wire"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+)
+
+// A shown is the certificate that a daemon or a member of the store shows to its callers.
+type shown struct {
+	who, addr string
+	role      fleet.Roles       // that it plays
+	cert      *x509.Certificate // nil if it does not answer
+}
+
+// certificatesInUse asks every front, every member of the store, and every gateway that is not dead.
+func (c *Client) certificatesInUse(ctx context.Context, m fleet.Members) (all []shown) {
+	ctx, cancel := context.WithTimeout(ctx, askBuildTimeout)
+	defer cancel()
+	for _, g := range m.Gateways {
+		if g.Life != fleet.Dead {
+			all = append(all, shown{who: g.Name, addr: netip.AddrPortFrom(g.Addr, wire.Port).String(), role: fleet.GatewayRole})
+		}
+	}
+	for _, f := range m.Fronts {
+		all = append(all, shown{who: f.Name, addr: netip.AddrPortFrom(f.Addr, wire.FrontPort).String(), role: fleet.FrontRole})
+	}
+	for _, addr := range c.store.HostPorts() {
+		all = append(all, shown{who: "the store at " + addr, addr: addr, role: fleet.StoreRole})
+	}
+	_ = each(all, len(all)+1, func(i int, s shown) error { all[i].cert = c.certificateAt(ctx, s.addr); return nil })
+	return all
+}
+
+// certificateAt makes a connection of its own, since an open one may be from before a renewal.
+func (c *Client) certificateAt(ctx context.Context, addr string) *x509.Certificate {
+	dial := c.dial
+	if dial == nil {
+		dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	conn, err := dial(ctx, addr)
+	if err == nil {
+		conn, err = c.id.Handshake(ctx, conn, addr, fleet.AllRoles, "h2")
+	}
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	return conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
+}
+
+// playedWith returns the roles that are being played at other addresses with a certificate that is also for host.
+func (c *Client) playedWith(ctx context.Context, m fleet.Members, host netip.Addr) (roles fleet.Roles) {
+	for _, s := range c.certificatesInUse(ctx, m) {
+		at, _ := netip.ParseAddrPort(s.addr) // a member may have a name
+		if s.cert != nil && at.Addr() != host && slices.Contains(pki.Holders(s.cert), host.String()) {
+			roles |= s.role
+		}
+	}
+	return roles
+}
