@@ -426,6 +426,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A worker's pause could count against a handshake](a-pause-between-two-looks.md)
 - [A pause of Tidewater's worker used up the time to log in](a-pause-used-up-the-time-to-log-in.md)
 - [A pong's timeout broke a slow client's connection](a-pong-broke-a-slow-client.md)
+- [A removal revoked a node that was serving](a-removal-revoked-a-serving-node.md)
 - [The simulation's agent did not notice a retired gate](a-retired-gate-in-the-simulation.md)
 - [A step of the log's clock could double a retry](a-step-of-the-clock-expired-ids.md)
 - [A storm of side copies](a-storm-of-side-copies.md)

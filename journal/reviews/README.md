@@ -43,6 +43,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Every timer and size limit in `proxy/`](proxy-limits.md)
 - [Trying to break receipts and lending](receipts-and-lending.md)
 - [Restored tests](restored-tests.md)
+- [Roles, revocation and the change of keys, tested](roles-tested.md)
 - [Testers](testers.md)
 - [Three clean hosts](three-clean-hosts.md)
 - [What cannot be fixed: a second reading](what-cannot-be-fixed.md)

@@ -14,18 +14,30 @@ import (
 )
 
 func TestARemovedGatewayGetsNoLeaseAfterTheStoreIsLost(t *testing.T) {
-	if n := sentToAfterRemoval(t, false); n > 0 {
+	if n := sentToAfterRemoval(t, false, byCommand); n > 0 {
 		t.Errorf("it sent to %d of its old clients", n)
 	}
 }
 
 func TestNorIfAnEarlierOneWasRemovedFromItsAddress(t *testing.T) {
-	if n := sentToAfterRemoval(t, true); n > 0 {
+	if n := sentToAfterRemoval(t, true, byCommand); n > 0 {
 		t.Errorf("it sent to %d of its old clients", n)
 	}
 }
 
-func sentToAfterRemoval(t *testing.T, staleMemory bool) (clients int) {
+// The new key alone would deny it a lease, but a stopped daemon can hold that up.
+func TestNorIfTheKeyHasNotChangedSinceItsRemoval(t *testing.T) {
+	inTheStore := func(r *rig.Rig) {
+		r.Eventually("gw1 was removed", func() bool { return r.Store.RemoveGateway(t.Context(), r.Record("gw1")) == nil })
+	}
+	if n := sentToAfterRemoval(t, true, inTheStore); n > 0 {
+		t.Errorf("it sent to %d of its old clients", n)
+	}
+}
+
+func byCommand(r *rig.Rig) { r.MustRelay("remove", "gw1") }
+
+func sentToAfterRemoval(t *testing.T, staleMemory bool, remove func(*rig.Rig)) (clients int) {
 	s := start(t, lab.Options{Gateways: 2, Fronts: 1, Grace: rig.ShortGrace})
 	earlier := s.Record("gw1")
 	earlier.Incarnation, earlier.Life = 10, fleet.Dead // its key is the first
@@ -33,7 +45,7 @@ func sentToAfterRemoval(t *testing.T, staleMemory bool) (clients int) {
 	s.Do("kill-agent", "gw1")
 	s.Do("cut", "gw1")
 	s.AwaitDead("gw1")
-	s.MustRelay("remove", "gw1")
+	remove(s.Rig)
 	time.Sleep(time.Second) // for every daemon to remember it
 
 	s.Do("kill", "store1")
