@@ -27,4 +27,4 @@ Not run: `relay setup` itself, a fleet of one or two hosts, and an etcd of the u
 | `TestANodesCertificateIsNoOperators` | Yes. Its three holes are now plain checks in `faults/trust_test.go`. |
 | V44b's and V44c's | V44b's is stricter. V44c's now replaces a service of 512 links. The old one filled the bound first, and a service that fills the new, higher bound still cannot be replaced. |
 | Chaos's `apart` | Yes. No existing draw changes. |
-| The two in `known/removed_test.go`, which were not edited | **No.** `remove` now changes the key, which alone denies the lease, so they no longer tested the memory of a removal. `TestNorIfTheKeyHasNotChangedSinceItsRemoval` does. |
+| The two in `known/removed_test.go`, which were not edited | **No,** from reading. `remove` now changes the key, which alone denies the lease, so they no longer tested the memory of a removal. `TestNorIfTheKeyHasNotChangedSinceItsRemoval` does. |
