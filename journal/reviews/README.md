@@ -45,5 +45,6 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Restored tests](restored-tests.md)
 - [Roles, revocation and the change of keys, tested](roles-tested.md)
 - [Testers](testers.md)
+- [The rebuilt handoff, tried from outside](the-rebuilt-handoff.md)
 - [Three clean hosts](three-clean-hosts.md)
 - [What cannot be fixed: a second reading](what-cannot-be-fixed.md)
