@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,16 +37,33 @@ func (g *Gate) Reset(r failover.Resets) error {
 	if err := g.objects.ResetsPaced.Put(uint32(0), paced); err != nil {
 		return fmt.Errorf("pace resets: %w", err)
 	}
-	for i, w := range slices.Concat(r.Send, r.Forget) {
-		err := deleteIfPresent(g.objects.Waiting, keyOf(w.Flow.Key()))
-		if err == nil && i < len(r.Send) {
-			err = g.objects.KeptResets.Update(nil, keptResetFor(w), ebpf.UpdateExist)
+	for i, w := range slices.Concat(r.Forget, r.Send) {
+		err := deleteIfPresent(g.objects.Waiting, keyOf(w.Flow.Key())) // first, or its reset might be taken for one out of turn
+		if err == nil && i >= len(r.Forget) {
+			err = g.keepReset(w)
 		}
 		if err != nil {
 			return fmt.Errorf("reset %v: %w", w.Flow, err)
 		}
 	}
 	return nil
+}
+
+// keptFor is RESET_KEPT_FOR of bpf/failover/resets.h.
+const keptFor = 2 * time.Second
+
+// keepReset waits while the queue is full, since the agent fills it faster than the gate sends. If no room comes, w stays a waiter.
+func (g *Gate) keepReset(w failover.Waiter) error {
+	const pause = 5 * time.Millisecond
+	for waited := time.Duration(0); ; waited += pause {
+		err := g.objects.KeptResets.Update(nil, keptResetFor(w), ebpf.UpdateAny)
+		if err == nil {
+			return nil
+		} else if !errors.Is(err, unix.E2BIG) || waited >= keptFor {
+			return errors.Join(err, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{w.Ack, packAddr(w.Holder)}))
+		}
+		time.Sleep(pause)
+	}
 }
 
 // A keptReset is what queue_reset of bpf/failover/resets.h makes.
@@ -56,7 +74,7 @@ type keptReset struct {
 }
 
 func keptResetFor(w failover.Waiter) *keptReset {
-	const keptFor, fiveWords, rst = 2 * time.Second, 5 << 4, 4
+	const fiveWords, rst = 5 << 4, 4
 	r := &keptReset{Flow: w.Flow.Key(), Until: readClock(unix.CLOCK_BOOTTIME) + int64(keptFor)}
 	binary.BigEndian.PutUint16(r.Header[0:], w.Flow.Service.Port())
 	binary.BigEndian.PutUint16(r.Header[2:], w.Flow.Client.Port())

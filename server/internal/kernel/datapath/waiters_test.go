@@ -108,6 +108,38 @@ func TestAWaiterWhoseConnectionHasEndedIsNotReset(t *testing.T) {
 	}
 }
 
+// fillWaiting lists one more waiter than the queue of resets holds. Each one's Ack is its index.
+func fillWaiting(t *testing.T, g *Gate) (all []failover.Waiter) {
+	for i := range g.objects.KeptResets.MaxEntries() + 1 {
+		w := failover.Waiter{Flow: flow4, Ack: i, Holder: peerAddr}
+		w.Flow.Client = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, byte(i >> 16)}), uint16(i))
+		must(t, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{w.Ack, packAddr(w.Holder)}))
+		all = append(all, w)
+	}
+	return all
+}
+
+func TestNoResetDisplacesAnother(t *testing.T) {
+	t.Parallel()
+	g := detachedGate(t)
+	all := fillWaiting(t, g)
+	if g.Reset(failover.Resets{Send: all}) == nil {
+		t.Error("no error, though no heartbeat has made room")
+	}
+	left, err := g.Waiters()
+	must(t, err)
+	if last := all[len(all)-1]; len(left) != 1 || left[0].Flow != last.Flow || left[0].Ack != last.Ack || left[0].Holder != last.Holder {
+		t.Fatalf("%d waiters are left for the next look, want only the one that found no room", len(left))
+	}
+	done := make(chan error)
+	go func() { done <- g.Reset(failover.Resets{Send: left}) }()
+	var first keptReset
+	must(t, g.objects.KeptResets.LookupAndDelete(nil, &first))
+	if must(t, <-done); first.Flow != all[0].Flow.Key() {
+		t.Errorf("the first reset is for %v, want %v", first.Flow.Flow(), all[0].Flow)
+	}
+}
+
 func TestTheLastReleasesWaitersAreTakenOver(t *testing.T) {
 	g := detachedGate(t)
 	old, err := ebpf.NewMapWithOptions(&ebpf.MapSpec{Name: "waiters", Type: ebpf.Hash, KeySize: 40, ValueSize: 8, MaxEntries: 1 << 17, Pinning: ebpf.PinByName}, ebpf.MapOptions{PinPath: g.dir})
