@@ -59,6 +59,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [F3d: output waited after a lull, while a front was off](F3d-output-waits-after-a-lull.md)
 - [F3g: a drained survivor reset nobody](F3g-only-drained-survivors.md)
 - [F3m: nobody told a gateway that died while it was missing](F3m-dead-while-missing.md)
+- [F3r: the resets of a very large gateway](F3r-resets-of-a-very-large-gateway.md)
 - [G1: a proxy that stopped cut transfers, gave up ends (V9), and was killed by its unit (V4)](G1-a-stop-that-owes-something.md)
 - [G3: deadlines counted the proxy's pause, and ended uploads that were moving (V20)](G3-deadlines-and-a-pause.md)
 - [G4: a stop hung up on publish calls](G4-a-stop-cuts-publish-calls.md)

@@ -44,6 +44,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Trying to break receipts and lending](receipts-and-lending.md)
 - [Restored tests](restored-tests.md)
 - [Roles, revocation and the change of keys, tested](roles-tested.md)
+- [Serving, the hub's batches, and the proxy's replies](serving-and-the-proxys-replies.md)
 - [Testers](testers.md)
 - [The rebuilt handoff, tried from outside](the-rebuilt-handoff.md)
 - [Three clean hosts](three-clean-hosts.md)
