@@ -32,6 +32,16 @@ func TestAFrontWhoseProbesAreDroppedDoesNotTakeThatForAnotherRoute(t *testing.T)
 	}
 }
 
+// Clients' own packets show that the other front has taken over.
+func TestABusyFrontIsDrainedInANetworkThatPassesNoProbe(t *testing.T) {
+	s := start(t, lab.Options{Gateways: 1, Fronts: 2, Routers: 1})
+	from := s.MustStatus().Node("front1").Addrs
+	s.nft("router1", fmt.Sprintf("table inet deaf { chain c { type filter hook forward priority 0; ip saddr %v ip daddr %v drop; ip6 saddr %v drop; }; }", from[0], s.MustStatus().VIP4, from[1]))
+	s.MustRelay("drain", "front1", "--within", "15s")
+	s.Do("kill", "front1")
+	s.clients.Check()
+}
+
 // The router passes only TCP, and has the IPv6 VIP by front1 alone.
 func TestAFrontStaysForOneAddressThoughItsDatagramsAreDropped(t *testing.T) {
 	s := &site{Rig: rig.Start(t, lab.Options{Workers: 1, EchoOnly: true, Gateways: 1, Fronts: 2, Routers: 1}), t: t}

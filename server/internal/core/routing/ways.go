@@ -15,16 +15,25 @@ type Survey struct {
 	Addrs   []netip.Addr // one for each route
 	Shared  []netip.Addr // the routers of the fronts that stay
 	Sent    map[Way]bool // its probes, and whether one of those fronts has had each
+	Whole   bool         // every other front has answered
+}
+
+// Proven reports whether every probe has been heard, so that no further answer could raise a doubt.
+func (s Survey) Proven() bool {
+	sent, heard := s.count(func(Way) bool { return true })
+	return heard == sent && s.Doubt() == ""
 }
 
 // Doubt names a route that may be the only one, or returns "". Silence proves nothing, so each address needs a probe that
 // has reached another front, and so does each router. One that passes none, as a route server does, needs a session with another.
+// In a network that passes no probe at all, that leaves the sessions, and the clients' own packets: see [Needed].
 func (s Survey) Doubt() string {
 	if len(s.Routers) == 0 {
 		return ""
 	}
+	_, passed := s.count(func(Way) bool { return true })
 	for _, addr := range s.Addrs {
-		if sent, heard := s.count(func(w Way) bool { return w.To == addr }); sent > 0 && heard == 0 {
+		if sent, heard := s.count(func(w Way) bool { return w.To == addr }); sent > 0 && heard == 0 && (passed > 0 || !s.Whole) {
 			return fmt.Sprintf("none of its probes for %v reaches another front; check that the routers have another route there, and let a front send UDP to its port 9", addr)
 		}
 	}

@@ -64,6 +64,7 @@ type front struct {
 	planner        *planner.Planner
 	progress       *progress
 	announcer      *announcer
+	sessions       sessions
 	seen           atomic.Pointer[store.Revision]
 	changed        atomic.Int64 // the revision of the last change that it has received
 	ready          atomic.Bool

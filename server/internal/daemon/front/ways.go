@@ -23,13 +23,36 @@ const (
 	// listenFor is time for several probes of each way, since some may go to a front whose daemon is stopped.
 	listenFor = 4 * reviewEvery
 	maxTags   = 4096
+	// sessionsLast is how long a list of BGP sessions is used. To make one, the kernel looks at every socket of the host.
+	sessionsLast = 2 * time.Second
 )
+
+// sessions shares that list among the fronts that ask for it, and among their tries.
+type sessions struct {
+	mu      sync.Mutex
+	at      time.Time
+	routers []netip.Addr
+}
+
+func (s *sessions) list() ([]netip.Addr, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.at) > sessionsLast {
+		routers, err := announce.Routers()
+		if err != nil {
+			return nil, err
+		}
+		s.at, s.routers = time.Now(), routers
+	}
+	return s.routers, nil
+}
 
 // A reliefServer answers a front that is leaving.
 type reliefServer struct {
 	wire.UnimplementedReliefServer
 	link      string
 	announcer *announcer
+	sessions  *sessions
 }
 
 func (s reliefServer) Listen(ctx context.Context, r *wire.ListenRequest) (*wire.ListenReply, error) {
@@ -40,7 +63,7 @@ func (s reliefServer) Listen(ctx context.Context, r *wire.ListenRequest) (*wire.
 	if err != nil {
 		return nil, err
 	}
-	routers, err := announce.Routers()
+	routers, err := s.sessions.list()
 	reply := &wire.ListenReply{Announcement: uint32(s.announcer.state().Announced), Tags: heard}
 	for _, router := range routers {
 		reply.Routers = append(reply.Routers, router.String())
@@ -51,7 +74,7 @@ func (s reliefServer) Listen(ctx context.Context, r *wire.ListenRequest) (*wire.
 // doubtRoutes probes by each of this front's BGP routers while its peers listen. It returns why it must not withdraw, or "".
 // heard has the ways that were proven since it last got a packet, and gains more.
 func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.Front, heard map[routing.Way]bool) string {
-	routers, err := announce.Routers()
+	routers, err := f.sessions.list()
 	if err != nil {
 		return fmt.Sprint("it cannot list its BGP sessions: ", err)
 	} else if len(routers) == 0 {
@@ -72,52 +95,57 @@ func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.
 		}
 	}
 
-	var replies []*wire.ListenReply
-	probing, stop := context.WithCancel(ctx)
-	asked := make(chan struct{})
-	go func() {
-		defer close(asked)
-		defer stop()
-		replies = askToListen(ctx, pool, peers, request)
-	}()
 	send := func() {
 		for tag, way := range ways {
-			if prober.Send(way, tag, f.path.LastPort()) {
+			if heard[way] || prober.Send(way, tag, f.path.LastPort()) {
 				survey.Sent[way] = heard[way]
 			}
 		}
 	}
-	send()
-	every(probing, reviewEvery/2, send)
-	<-asked
-	for _, r := range replies {
-		for _, tag := range r.Tags {
-			if way, ours := ways[tag]; ours {
-				heard[way], survey.Sent[way] = true, true
+	if send(); survey.Proven() {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, listenFor+time.Second)
+	defer cancel()
+	replies := askToListen(ctx, pool, peers, request)
+	tick := time.NewTicker(reviewEvery / 2)
+	defer tick.Stop()
+	survey.Whole = true
+	for left := len(peers); left > 0 && !survey.Proven(); {
+		select {
+		case <-tick.C:
+			send()
+		case r := <-replies:
+			left--
+			if survey.Whole = survey.Whole && r != nil; routing.Announcement(r.GetAnnouncement()) <= routing.Leaving {
+				continue
 			}
-		}
-		for _, router := range r.Routers {
-			addr, _ := netip.ParseAddr(router)
-			survey.Shared = append(survey.Shared, addr)
+			for _, tag := range r.Tags {
+				if way, ours := ways[tag]; ours {
+					heard[way], survey.Sent[way] = true, true
+				}
+			}
+			for _, router := range r.Routers {
+				addr, _ := netip.ParseAddr(router)
+				survey.Shared = append(survey.Shared, addr)
+			}
 		}
 	}
 	return survey.Doubt()
 }
 
-// askToListen returns the answers of the fronts that stay.
-func askToListen(ctx context.Context, pool *wire.Pool, peers []fleet.Front, r *wire.ListenRequest) []*wire.ListenReply {
-	ctx, cancel := context.WithTimeout(ctx, listenFor+time.Second)
-	defer cancel()
-	var asking sync.WaitGroup
-	replies := make([]*wire.ListenReply, len(peers))
-	for i, p := range peers {
-		asking.Go(func() {
-			_ = pool.Call(p.Addr, func(c grpc.ClientConnInterface) (err error) { // one that fails has heard nothing
-				replies[i], err = wire.NewReliefClient(c).Listen(ctx, r)
+// askToListen sends each front's answer as it comes, or nil for one that has given none by the end of ctx.
+func askToListen(ctx context.Context, pool *wire.Pool, peers []fleet.Front, r *wire.ListenRequest) <-chan *wire.ListenReply {
+	replies := make(chan *wire.ListenReply, len(peers))
+	for _, p := range peers {
+		go func() {
+			var reply *wire.ListenReply
+			_ = pool.Call(p.Addr, func(c grpc.ClientConnInterface) (err error) {
+				reply, err = wire.NewReliefClient(c).Listen(ctx, r)
 				return err
 			})
-		})
+			replies <- reply
+		}()
 	}
-	asking.Wait()
-	return slices.DeleteFunc(replies, func(r *wire.ListenReply) bool { return routing.Announcement(r.GetAnnouncement()) <= routing.Leaving })
+	return replies
 }

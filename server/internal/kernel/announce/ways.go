@@ -47,6 +47,8 @@ func Routers() ([]netip.Addr, error) {
 type Prober struct {
 	fd, link int
 	v4, v6   netip.Addr // sources
+
+	neighbours []netlink.Neigh // as it was opened, since to list them costs far more than a probe
 }
 
 // OpenProber takes the front's link, its address there, and the prefixes that no probe may come from.
@@ -60,6 +62,7 @@ func OpenProber(link string, addr netip.Addr, steered []netip.Prefix) (_ *Prober
 			p.v6 = a
 		}
 	}
+	p.neighbours, _ = nic.Whole(func() ([]netlink.Neigh, error) { return netlink.NeighList(0, netlink.FAMILY_ALL) })
 	p.fd, err = unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	return p, os.NewSyscallError("socket", err)
 }
@@ -91,7 +94,6 @@ func (p *Prober) Send(way routing.Way, tag uint32, servicePort uint16) (sent boo
 
 // nextHop finds the neighbour that is addr, or else the one by which the front's link leads there.
 func (p *Prober) nextHop(addr netip.Addr) (netlink.Neigh, bool) {
-	neighbours, _ := nic.Whole(func() ([]netlink.Neigh, error) { return netlink.NeighList(0, netlink.FAMILY_ALL) })
 	hops := []net.IP{addr.AsSlice()}
 	if routes, err := netlink.RouteGetWithOptions(addr.AsSlice(), &netlink.RouteGetOptions{OifIndex: p.link}); err == nil && len(routes) > 0 {
 		hops = append(hops, routes[0].Gw)
@@ -100,8 +102,8 @@ func (p *Prober) nextHop(addr netip.Addr) (netlink.Neigh, bool) {
 		known := func(n netlink.Neigh) bool {
 			return n.IP.Equal(hop) && n.State&netlink.NUD_NOARP == 0 && len(n.HardwareAddr) > 0
 		}
-		if i := slices.IndexFunc(neighbours, known); i >= 0 {
-			return neighbours[i], true
+		if i := slices.IndexFunc(p.neighbours, known); i >= 0 {
+			return p.neighbours[i], true
 		}
 	}
 	return netlink.Neigh{}, false
