@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Close returns at once, except as exit.go says, but the library keeps the descriptor until the FIN
+// Close returns at once, but the library keeps the descriptor until the FIN
 // exchange ends. A socket with no descriptor cannot move, so it would either
 // hold up a drain or lose what it has not yet delivered.
 func (c *Conn) Close() error {
@@ -31,7 +31,6 @@ func (c *Conn) Close() error {
 	}
 	c.closeUnpaired()
 	s.close()
-	s.awaitLastWrites()
 	return nil
 }
 

@@ -11,7 +11,7 @@ import (
 
 // A Write that is parked, or that a move takes over, returns early, with its bytes in this process. On net.Listen the application
 // would still be in it, and so would not exit. That wait is paid back where a server learns that it may exit: in its listener's
-// Close, and in the Accept that then fails. A conn's Close pays it only once one of those has returned, since one goroutine may close many.
+// Close, and in the Accept that then fails. A conn's Close never pays it, since one goroutine may close many.
 
 // clientLook is how late a closed listener may notice that such a wait is over.
 const clientLook = 20 * time.Millisecond
@@ -44,21 +44,6 @@ func (s *socket) reviewBacklog(h *search) {
 	h.writing = true
 	s.listener.countWrites(1)
 	go s.awaitWrite(h)
-}
-
-// awaitLastWrites is the wait of a conn's Close, if its listener has already let the application go.
-func (s *socket) awaitLastWrites() {
-	for _, m := range s.members() {
-		for m.closed && m.search != nil && m.search.writing && s.listener.leavesWritesToConns() {
-			m.vacated.Wait()
-		}
-	}
-}
-
-func (l *Listener) leavesWritesToConns() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.released && !l.delegated
 }
 
 // awaitWrite polls, since the time ends that wait as well as every kind of input and output. It takes mu.

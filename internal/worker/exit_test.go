@@ -55,7 +55,7 @@ func leave(how string) {
 	case "backlog":
 		c.Park(func() {})
 		must(errors.Join(ln.Close(), write(c, download()), c.Handoff(nil))) // Close would wait for an earlier Write
-	case "closed backlog", "open backlog", "late backlog", "listener open":
+	case "closed backlog", "open backlog", "late backlog", "late backlog, closed again", "listener open":
 		_, err := io.ReadFull(c, make([]byte, 3))
 		must(err)
 		c.Park(func() {})
@@ -65,6 +65,8 @@ func leave(how string) {
 			"open backlog":   {send, ln.Close},
 			"late backlog":   {ln.Close, send, c.Close},
 			"listener open":  {send, c.Close},
+
+			"late backlog, closed again": {ln.Close, send, c.Close, func() error { _ = ln.Close(); return nil }},
 		}[how] {
 			must(step())
 		}

@@ -38,8 +38,17 @@ func TestAllThatACrashedWorkerHadWrittenIsDelivered(t *testing.T) {
 
 // The library cannot tell such an exit from a crash.
 func TestAParkedBacklogOutlivesAnExitWithTheListenerOpen(t *testing.T) {
+	exitWithABacklog(t, "listener open")
+}
+
+// No later call may wait for it, since a conn's Close returns at once.
+func TestABacklogFromAfterTheListenersCloseOutlivesAnExit(t *testing.T) {
+	exitWithABacklog(t, "late backlog")
+}
+
+func exitWithABacklog(t *testing.T, how string) {
 	bug := testkit.KnownBug(t, "V13b")
-	_, worker, client, step := startLeaver(t, "listener open")
+	_, worker, client, step := startLeaver(t, how)
 	check(t, client.tcp.SetReadBuffer(128<<10))
 	step()
 	exited := background(worker.Wait)

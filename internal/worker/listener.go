@@ -82,7 +82,6 @@ type Listener struct {
 	waits    [waitKinds]int // sockets that a closed listener has yet to find a home (home.go)
 
 	writes    int  // that returned early, and hold up its exit (exit.go)
-	released  bool // Close has returned, or Accept has failed
 	delegated bool // see DelegateBacklogs
 }
 
@@ -195,7 +194,6 @@ func (l *Listener) next() *socket {
 			return s
 		}
 	}
-	l.released = true
 	return nil
 }
 

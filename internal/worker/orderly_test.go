@@ -253,7 +253,7 @@ func TestCloseWaitsNoLongerThanTheWriteWouldHave(t *testing.T) {
 
 func TestAnOrderlyExitLosesNoParkedBacklog(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"closed backlog", "open backlog", "late backlog"} {
+	for _, how := range []string{"closed backlog", "open backlog", "late backlog, closed again"} {
 		t.Run(how, func(t *testing.T) {
 			_, process, client, step := startLeaver(t, how)
 			check(t, client.tcp.SetReadBuffer(128<<10))
@@ -268,6 +268,19 @@ func TestAnOrderlyExitLosesNoParkedBacklog(t *testing.T) {
 			check(t, <-exited)
 		})
 	}
+}
+
+// A hub closes its slow clients from the goroutine that serves the others.
+func TestAConnsCloseWaitsForNoClientThoughItsListenerIsClosed(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, relay.ListenConfig{}).narrow(t)
+	s.server.Park(func() {})
+	sent := random(orderlySize)
+	check(t, errors.Join(s.a.Close(), write(s.server, sent)))
+	closed := background(s.server.Close)
+	eventually(t, "Close to return", func() bool { return len(closed) > 0 })
+	check(t, <-closed)
+	expect(t, s.client, sent)
 }
 
 func TestAParkedBacklogDoesNotKeepCloseForEver(t *testing.T) {

@@ -56,7 +56,7 @@ func (l *Listener) Close() error {
 	for l.phase != closed || l.holdsUpCloseLocked() {
 		l.changed.Wait()
 	}
-	if l.released = true; !first {
+	if !first {
 		return l.closedError("close")
 	}
 	return nil
