@@ -74,6 +74,7 @@ const (
 	gateMapSpentCookies   = "spent_cookies"
 	gateMapStages         = "stages"
 	gateMapStrays         = "strays"
+	gateMapStraysFull     = "strays_full"
 	gateMapSyns           = "syns"
 	gateMapTaken          = "taken"
 	gateMapTallied        = "tallied"
@@ -206,6 +207,7 @@ type gateMapSpecs struct {
 	SpentCookies  *ebpf.MapSpec `ebpf:"spent_cookies"`
 	Stages        *ebpf.MapSpec `ebpf:"stages"`
 	Strays        *ebpf.MapSpec `ebpf:"strays"`
+	StraysFull    *ebpf.MapSpec `ebpf:"strays_full"`
 	Syns          *ebpf.MapSpec `ebpf:"syns"`
 	Taken         *ebpf.MapSpec `ebpf:"taken"`
 	Tallied       *ebpf.MapSpec `ebpf:"tallied"`
@@ -306,6 +308,7 @@ type gateMaps struct {
 	SpentCookies  *ebpf.Map `ebpf:"spent_cookies"`
 	Stages        *ebpf.Map `ebpf:"stages"`
 	Strays        *ebpf.Map `ebpf:"strays"`
+	StraysFull    *ebpf.Map `ebpf:"strays_full"`
 	Syns          *ebpf.Map `ebpf:"syns"`
 	Taken         *ebpf.Map `ebpf:"taken"`
 	Tallied       *ebpf.Map `ebpf:"tallied"`
@@ -380,6 +383,7 @@ func (m *gateMaps) Close() error {
 		m.SpentCookies,
 		m.Stages,
 		m.Strays,
+		m.StraysFull,
 		m.Syns,
 		m.Taken,
 		m.Tallied,

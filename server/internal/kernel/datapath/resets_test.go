@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -237,4 +238,27 @@ func TestOnlyAProofThatFollowsAStraySegmentResetsItsClient(t *testing.T) {
 			return errors.Is(err, syscall.ECONNRESET)
 		})
 	})
+}
+
+// After a reboot, all of a large gateway's clients may send between two readings of the store, and then not for minutes.
+func TestAStrayThatFindsNoRoomStillResetsItsClient(t *testing.T) {
+	t.Parallel()
+	f, next := newFleet(t), neighbourOf(flow4)
+	heard, beat := f.client.watchSegments(), f.heartbeat()
+	f.gate.AllowResets(time.Duration(readClock(unix.CLOCK_MONOTONIC)) + failover.ResetProof)
+	atomic.StoreInt64(&f.gate.lease.leapt, 0)
+	notDue := make([]byte, f.gate.objects.Strays.ValueSize())
+	binary.NativeEndian.PutUint64(notDue[len(notDue)-8:], 1<<62)
+	for range f.gate.objects.Strays.MaxEntries() {
+		must(t, f.gate.objects.Strays.Update(nil, notDue, ebpf.UpdateAny))
+	}
+	leaves := func(flow steering.Flow) bool {
+		verdict, _, err := run(f.gate.objects.GateEgress, leaving(reply(flow, reset)))
+		must(t, err)
+		return verdict != drop
+	}
+	if leaves(flow4) || !leaves(next) {
+		t.Fatal("the first that finds no room should be kept, and those after it sent")
+	}
+	await(t, "the first reset", func() bool { endLeap(f.gate); beat(); return wasReset(heard(), flow4) })
 }

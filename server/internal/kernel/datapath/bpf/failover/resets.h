@@ -30,14 +30,48 @@ struct stray {
 
 struct {
 	__uint(type, BPF_MAP_TYPE_QUEUE);
-	__uint(max_entries, 1 << 14); // for each reading. A client that finds no room is reset at a later try
+	__uint(max_entries, 1 << 14); // for each reading
 	__type(value, struct stray);
 } strays SEC(".maps");
 
+// One word: the lease's resets_until when that queue last had no room.
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, 1);
+	__type(key, __u32);
+	__type(value, __u64);
+} strays_full SEC(".maps");
+
+// A client that found no room might not try again for two minutes. So until the next reading, the last one must do.
+INLINE bool has_no_room_for_strays(const struct lease *l)
+{
+	__u32 only = 0;
+	__u64 *at = bpf_map_lookup_elem(&strays_full, &only);
+	return at && READ_ONCE(*at) == READ_ONCE(l->resets_until);
+}
+
+INLINE struct tcp_header bare_reset(const struct flow *flow, __be32 seq)
+{
+	return (struct tcp_header){.src = flow->service_port, .dst = flow->client_port, .seq = seq, .offset = sizeof(struct tcp_header) / 4 << 4, .flags = TCP_RST};
+}
+
 INLINE void queue_reset(const struct flow *flow, __be32 seq, __u16 life, __u16 state)
 {
-	struct stray s = {.flow = *flow, .seq = seq, .life = life, .state = state, .came = bpf_ktime_get_boot_ns()};
-	bpf_map_push_elem(&strays, &s, 0);
+	__u64 now = bpf_ktime_get_boot_ns();
+	union {
+		struct kept_probe kept;
+		struct stray stray;
+	} r = {.stray = {.flow = *flow, .seq = seq, .life = life, .state = state, .came = now}};
+	struct lease *l = own_lease();
+	if (!bpf_map_push_elem(&strays, &r, 0) || !l)
+		return;
+	__u32 only = 0;
+	__u64 *full_at = bpf_map_lookup_elem(&strays_full, &only);
+	if (full_at)
+		*full_at = READ_ONCE(l->resets_until);
+	r.kept.header = (struct header){.tcp = bare_reset(flow, seq)}; // the flow is in place
+	r.kept.until = now + (life * MILLISECOND < RESET_KEPT_FOR ? life * MILLISECOND : RESET_KEPT_FOR);
+	bpf_map_push_elem(&kept_resets, &r, 0);
 }
 
 // is_proven_since reports whether the agent's last reading was asked for after a time.
@@ -81,9 +115,7 @@ INLINE __u32 take_stray(struct kept_probe *kept)
 		return 0;
 	}
 	kept->flow = s.flow;
-	kept->header.tcp = (struct tcp_header){
-		.src = s.flow.service_port, .dst = s.flow.client_port, .seq = s.seq, .offset = sizeof(struct tcp_header) / 4 << 4, .flags = TCP_RST,
-	};
+	kept->header.tcp = bare_reset(&s.flow, s.seq);
 	kept->until = s.came + s.life * MILLISECOND;
 	return s.state;
 }

@@ -83,7 +83,7 @@ INLINE enum counter check_lease(struct __sk_buff *skb, __u64 hash, __u8 flags, _
 	if (!(flags & TCP_RST) || is_from_connection(skb))
 		return SENT;
 	// One that refuses a SYN ends no connection. Any other waits for a proof that follows it: see resets.h.
-	bool is_proven = flags != TCP_RST || skb->mark == MARK_PROVEN || is_proven_since(l, now);
+	bool is_proven = flags != TCP_RST || skb->mark == MARK_PROVEN || is_proven_since(l, now) || has_no_room_for_strays(l);
 	return is_proven && knows_every_tuple(bucket_route(hash)) && may_reset(l, now) ? SENT : FENCED_UNPROVEN_RESET;
 }
 
