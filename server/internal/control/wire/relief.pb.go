@@ -23,7 +23,8 @@ const (
 
 type ListenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tags          []uint32               `protobuf:"fixed32,1,rep,packed,name=tags,proto3" json:"tags,omitempty"` // of the caller's probes
+	Tags          []uint32               `protobuf:"fixed32,1,rep,packed,name=tags,proto3" json:"tags,omitempty"`                             // of the caller's probes
+	WantsRouters  bool                   `protobuf:"varint,2,opt,name=wants_routers,json=wantsRouters,proto3" json:"wants_routers,omitempty"` // which cost far more to list
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +64,13 @@ func (x *ListenRequest) GetTags() []uint32 {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *ListenRequest) GetWantsRouters() bool {
+	if x != nil {
+		return x.WantsRouters
+	}
+	return false
 }
 
 type ListenReply struct {
@@ -129,9 +137,10 @@ var File_relief_proto protoreflect.FileDescriptor
 
 const file_relief_proto_rawDesc = "" +
 	"\n" +
-	"\frelief.proto\x12\vrelay.fleet\"#\n" +
+	"\frelief.proto\x12\vrelay.fleet\"H\n" +
 	"\rListenRequest\x12\x12\n" +
-	"\x04tags\x18\x01 \x03(\aR\x04tags\"_\n" +
+	"\x04tags\x18\x01 \x03(\aR\x04tags\x12#\n" +
+	"\rwants_routers\x18\x02 \x01(\bR\fwantsRouters\"_\n" +
 	"\vListenReply\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\aR\x04tags\x12\x18\n" +

@@ -15,7 +15,7 @@ type Survey struct {
 	Addrs   []netip.Addr // one for each route
 	Shared  []netip.Addr // the routers of the fronts that stay
 	Sent    map[Way]bool // its probes, and whether one of those fronts has had each
-	Whole   bool         // every other front has answered
+	Patient bool         // every other front has listened, several times
 }
 
 // Proven reports whether every probe has been heard, so that no further answer could raise a doubt.
@@ -33,7 +33,7 @@ func (s Survey) Doubt() string {
 	}
 	_, passed := s.count(func(Way) bool { return true })
 	for _, addr := range s.Addrs {
-		if sent, heard := s.count(func(w Way) bool { return w.To == addr }); sent > 0 && heard == 0 && (passed > 0 || !s.Whole) {
+		if sent, heard := s.count(func(w Way) bool { return w.To == addr }); sent > 0 && heard == 0 && (passed > 0 || !s.Patient) {
 			return fmt.Sprintf("none of its probes for %v reaches another front; check that the routers have another route there, and let a front send UDP to its port 9", addr)
 		}
 	}

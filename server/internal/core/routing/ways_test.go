@@ -22,7 +22,7 @@ func TestAFrontWithdrawsOnlyTheRoutesThatAreSeenToHaveAnother(t *testing.T) {
 		"all are dropped":           {[]netip.Addr{a, b}, nil, ""},
 		"and one router is its own": {[]netip.Addr{a}, nil, "10.0.0.2 has no session"},
 	} {
-		s := Survey{Routers: []netip.Addr{a, b}, Addrs: []netip.Addr{v4, v6}, Shared: c.shared, Sent: map[Way]bool{}, Whole: true}
+		s := Survey{Routers: []netip.Addr{a, b}, Addrs: []netip.Addr{v4, v6}, Shared: c.shared, Sent: map[Way]bool{}, Patient: true}
 		for _, router := range []netip.Addr{a, b, own} {
 			s.Sent[Way{router, v4}], s.Sent[Way{router, v6}] = false, false
 		}
@@ -35,7 +35,7 @@ func TestAFrontWithdrawsOnlyTheRoutesThatAreSeenToHaveAnother(t *testing.T) {
 		if s.Proven() {
 			t.Errorf("%s: it is proven, though a probe is unheard", name)
 		}
-		if s.Whole = false; c.heard == nil && !strings.Contains(s.Doubt(), "192.0.2.1") {
+		if s.Patient = false; c.heard == nil && !strings.Contains(s.Doubt(), "192.0.2.1") {
 			t.Errorf("%s: a front that has not answered may have had them, yet: %q", name, s.Doubt())
 		}
 	}

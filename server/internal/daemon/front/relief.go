@@ -18,7 +18,7 @@ func (f *front) awaitRelief(ctx context.Context) {
 	defer pool.Close()
 	a := f.announcer
 	var held []string
-	proven := map[routing.Way]bool{}
+	proven := &proof{heard: map[routing.Way]bool{}}
 	every(ctx, 2*reviewEvery, func() {
 		s := a.state()
 		if s.Announced != routing.Leaving {
@@ -26,7 +26,8 @@ func (f *front) awaitRelief(ctx context.Context) {
 		}
 		if s.Announced != routing.Leaving || s.Idle < routing.Quiet/2 {
 			a.needed.Store(new("it has yet to ask the other fronts"))
-			clear(proven)
+			clear(proven.heard)
+			proven.tries, proven.whole = 0, 0
 			return
 		}
 		_, off := f.progress.get()

@@ -24,8 +24,19 @@ const (
 	listenFor = 4 * reviewEvery
 	maxTags   = 4096
 	// sessionsLast is how long a list of BGP sessions is used. To make one, the kernel looks at every socket of the host.
-	sessionsLast = 2 * time.Second
+	sessionsLast = 5 * time.Second
+	// answerWithin is long, since a call that times out costs a new connection, which makes the next one slower still.
+	answerWithin = 4 * time.Second
+	// Probes nearly always settle it. The peers' sessions are asked for after routersAfter tries,
+	// and silence is put down to the network once all have answered in silentAfter.
+	routersAfter, silentAfter = 2, 5
 )
+
+// A proof is what a leaving front has learnt since it last got a packet.
+type proof struct {
+	heard        map[routing.Way]bool
+	tries, whole int // and those in which every peer answered
+}
 
 // sessions shares that list among the fronts that ask for it, and among their tries.
 type sessions struct {
@@ -63,8 +74,11 @@ func (s reliefServer) Listen(ctx context.Context, r *wire.ListenRequest) (*wire.
 	if err != nil {
 		return nil, err
 	}
-	routers, err := s.sessions.list()
 	reply := &wire.ListenReply{Announcement: uint32(s.announcer.state().Announced), Tags: heard}
+	if !r.WantsRouters || routing.Announcement(reply.Announcement) <= routing.Leaving {
+		return reply, nil
+	}
+	routers, err := s.sessions.list()
 	for _, router := range routers {
 		reply.Routers = append(reply.Routers, router.String())
 	}
@@ -72,8 +86,7 @@ func (s reliefServer) Listen(ctx context.Context, r *wire.ListenRequest) (*wire.
 }
 
 // doubtRoutes probes by each of this front's BGP routers while its peers listen. It returns why it must not withdraw, or "".
-// heard has the ways that were proven since it last got a packet, and gains more.
-func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.Front, heard map[routing.Way]bool) string {
+func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.Front, p *proof) string {
 	routers, err := f.sessions.list()
 	if err != nil {
 		return fmt.Sprint("it cannot list its BGP sessions: ", err)
@@ -87,7 +100,7 @@ func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.
 	}
 	defer prober.Close()
 	survey := routing.Survey{Routers: routers, Addrs: probed(layout), Sent: map[routing.Way]bool{}}
-	ways, request := map[uint32]routing.Way{}, &wire.ListenRequest{}
+	ways, request := map[uint32]routing.Way{}, &wire.ListenRequest{WantsRouters: p.tries >= routersAfter}
 	for _, router := range append(slices.Clone(routers), netip.Addr{}) {
 		for _, addr := range survey.Addrs {
 			tag := rand.Uint32()
@@ -97,32 +110,32 @@ func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.
 
 	send := func() {
 		for tag, way := range ways {
-			if heard[way] || prober.Send(way, tag, f.path.LastPort()) {
-				survey.Sent[way] = heard[way]
+			if p.heard[way] || prober.Send(way, tag, f.path.LastPort()) {
+				survey.Sent[way] = p.heard[way]
 			}
 		}
 	}
 	if send(); survey.Proven() {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(ctx, listenFor+time.Second)
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	replies := askToListen(ctx, pool, peers, request)
 	tick := time.NewTicker(reviewEvery / 2)
 	defer tick.Stop()
-	survey.Whole = true
+	whole := true
 	for left := len(peers); left > 0 && !survey.Proven(); {
 		select {
 		case <-tick.C:
 			send()
 		case r := <-replies:
 			left--
-			if survey.Whole = survey.Whole && r != nil; routing.Announcement(r.GetAnnouncement()) <= routing.Leaving {
+			if whole = whole && r != nil; routing.Announcement(r.GetAnnouncement()) <= routing.Leaving {
 				continue
 			}
 			for _, tag := range r.Tags {
 				if way, ours := ways[tag]; ours {
-					heard[way], survey.Sent[way] = true, true
+					p.heard[way], survey.Sent[way] = true, true
 				}
 			}
 			for _, router := range r.Routers {
@@ -131,6 +144,10 @@ func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.
 			}
 		}
 	}
+	if p.tries++; whole {
+		p.whole++
+	}
+	survey.Patient = p.whole >= silentAfter
 	return survey.Doubt()
 }
 
