@@ -32,13 +32,14 @@ The first fix left out a parked connection's own backlog, since its `Write` neve
 **The same rule now covers it,** with the patience that a closed connection already had: `Linger`, or 15 minutes without progress. Two things differ.
 
 - A parked connection can be written to for ever, and a client that always lags would never let its backlog reach zero. So the listener waits only for what was owed when it last looked: at its `Close`, and at the connection's.
-- A server may close its listener first, and say goodbye afterwards. No later call is left to wait in but the connection's `Close`. So that waits, once the listener's `Close` has returned or its `Accept` has failed. Until then it never does.
+- A server may close its listener first, and say goodbye afterwards. No later call is left to wait in but the connection's `Close`, and for a while that waited, once the listener had let the application go.
+  **That was taken out again** ([the patch](../patches/V13b-a-close-that-waits.patch)). 0.2.0 promises that it returns at once, and a hub relies on it: one stalled client would keep all the others waiting for 15 minutes. A program that returned at once on 0.2.0 was still in `Close` after 10 s. Such a server can call the listener's `Close` a second time.
 
 `TestAnOrderlyExitLosesNoParkedBacklog` has the three orders, as processes. The price is that a client which has stopped reading can delay such an exit by 15 minutes, as a blocked `Write` does on `net.Listen`.
 
 ## What remains, and why
 
-**This is not fixed:** a crash, and an exit that has told the library nothing. That is an exit with the listener open, or one that writes after the listener's `Close` and never closes that connection. Under `relayhttp` it includes what is written after `Shutdown` has returned.
+**This is not fixed:** a crash, and an exit that has told the library nothing. That is an exit with the listener open, or one that writes after the listener's `Close` and does not call that again. Under `relayhttp` it includes what is written after `Shutdown` has returned.
 
 Go runs no code at `os.Exit` or at the end of `main`, so such an exit is a crash to the library. The bytes would have to be outside the process before `Write` returns. These are the places.
 

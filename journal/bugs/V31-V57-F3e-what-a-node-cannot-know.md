@@ -37,7 +37,11 @@ A reset that refuses a SYN, and a connection's own, go as before: the first ends
 | Read the store at once for each stray | A scan would load the store. |
 | One queue for these and the waiters' resets | A flood of stray ACKs would push out the resets of a dead gateway's clients. |
 
-**Cost.** Such a reset comes up to 450 ms later, and 16,384 fit between two readings. A client that finds no room is reset at a later try. The agent prompts the gate after each reading, so no front's daemon is needed.
+**Cost.** Such a reset comes up to 450 ms later, and 16,384 fit between two readings. The agent prompts the gate after each reading, so no front's daemon is needed.
+
+**A full queue broke P15.** At first a client that found no room lost that try. Of 56,000 that had sent while their only gateway was off, 1,540 were reset at second 27 and not at 14, and a later try can be two minutes away.
+Resets that a successor passes on were dropped for good in the same way. Now a full queue makes the gate go by its last reading until the next, as 0.2.0 always did, and all 56,000 were reset at their first try (one run each).
+That leaves V57b: a hidden pause, and then over 16,384 strays. A large reboot is far likelier than that. A trie that the agent empties would close it, and was not built. `TestAStrayThatFindsNoRoomStillResetsItsClient` covers the full queue.
 
 **Wrong guesses.** The first version served the waiters' queue first, which never empties while one of its resets waits for a handoff. It also took 6 MiB, past the test of an idle gate's size.
 

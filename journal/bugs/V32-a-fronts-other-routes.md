@@ -54,9 +54,27 @@ It withdraws only when every address has had a probe heard, and every router has
 | Ask BIRD or FRR | A front's daemon does not see the router's table either. |
 | Note the tags in eBPF | It needs a new map and signal, for something that is wanted for a second in a drain. A packet socket is open only then. |
 
-**Cost.** A network that drops all of a front's packets for some address could drain fronts while clients were busy, and now cannot. The guide already told it to pass them. The check begins at wire version 4.
+**Cost.** A network that drops all of a front's packets for one address, and passes another's, could drain fronts while clients were busy, and now cannot. The guide already told it to pass them. The check begins at wire version 4.
 
 **Still open,** and so still V32: a router that passes no probe, and either has a session with another front but does not use its route, or speaks no BGP. The first looks exactly like a route server from every host of ours, and the second cannot be seen at all.
 A front with no global IPv6 address sends no IPv6 probe, so for those routes only its routers' sessions count.
 
 **Tests.** `TestALeavingFrontStaysForARouterThatItDoesNotUse` and `TestAFrontStaysForAnAddressWhoseProbesAreAllDropped` hold. `TestALeavingFrontStaysForARouterThatIgnoresTheOtherAndDropsItsProbes` is expected to fail.
+
+## That proof was too dear, and too strict
+
+**How it showed.** The roll of forty fronts failed once, with "none of its probes reaches another front". On four busy cores, drains of one and of ten fronts all failed after 20 s, with every core full.
+
+**Cause.** Each `Listen` listed the host's BGP sessions, which is four walks of the kernel's whole table of sockets. Ten leavers asked 39 peers several times a second. Each probe also listed the neighbours.
+A call that took 1.2 s then cost a new TLS connection, which made the next slower. A host that is a gateway too would have walked all its clients each time.
+
+| build, with other tests on the same four cores | one front | ten at once, three times |
+|---|---|---|
+| as it was | failed | failed twice, and the third was not run |
+| sessions kept for 2 s, neighbours listed once for each try, and an end as soon as all is heard | 9.5 s | failed, 12.6 s, 6.1 s |
+| and peers list sessions only from the third try, keep them for 5 s, and have 4 s to answer | 1.6 s | 3.5, 3.0 and 3.2 s |
+
+**Wrong guess.** A cache alone seemed enough. A profile then showed 38% of all time still in those walks. The first two rows also shared their cores with a simulation at the lowest priority.
+
+**A network that passes no probe** could drain a busy front in 0.2.0, and could not with this proof. Once every peer has listened five times and heard nothing, the front goes by the sessions and by clients' packets, as for a route server.
+That is within V32's trigger. `TestABusyFrontIsDrainedInANetworkThatPassesNoProbe` covers it.

@@ -17,6 +17,7 @@ These designs were built and not kept. Each applies to the commit of its time, a
 - [V5c-only-what-was-taken.patch](V5c-only-what-was-taken.patch)
 - [V5e-barring-a-worker.patch](V5e-barring-a-worker.patch)
 - [V7-no-half-is-believed.patch](V7-no-half-is-believed.patch)
+- [V13b-a-close-that-waits.patch](V13b-a-close-that-waits.patch)
 - [V16-lending-empty-buckets.patch](V16-lending-empty-buckets.patch)
 - [V16-lending-when-hung.patch](V16-lending-when-hung.patch)
 - [V19-again-after-a-reset.patch](V19-again-after-a-reset.patch)
