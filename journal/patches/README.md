@@ -22,7 +22,6 @@ These designs were built and not kept. Each applies to the commit of its time, a
 - [V16-lending-when-hung.patch](V16-lending-when-hung.patch)
 - [V19-again-after-a-reset.patch](V19-again-after-a-reset.patch)
 - [X34-lending-anyway.patch](X34-lending-anyway.patch)
-- [a-narrower-excuse-for-a-greeting.patch](a-narrower-excuse-for-a-greeting.patch)
 - [five-hundred-cheaper-scan.patch](five-hundred-cheaper-scan.patch)
 - [five-hundred-giving-way.patch](five-hundred-giving-way.patch)
 - [forwarded-headers.patch](forwarded-headers.patch)

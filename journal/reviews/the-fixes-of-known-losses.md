@@ -29,4 +29,4 @@ The repairs changed two more. `TestAnOrderlyExitLosesNoParkedBacklog`'s late wri
 ## The simulation's excuse in `noteGreeting`
 
 In seed 1729382256910271136 a gateway is declared dead, the store loses that, and it rejoins. It answers a SYN, which needs no lease, acknowledges nothing, and retires 8 ms later. That is what any dead gateway may do, and the promises now say so.
-The excuse was wider than that case: it would also have covered a client that such a gateway had served. [A narrower one](../patches/a-narrower-excuse-for-a-greeting.patch) covers only a client that has had nothing but the SYN-ACK.
+The excuse was wider than that case: it would also have covered a client that such a gateway had served. It is gone. `excuseGreeted` covers only a client that has had nothing but the SYN-ACK, and every suite passes with that at 50,000 schedules.

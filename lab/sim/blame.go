@@ -45,9 +45,7 @@ const slowHandshake = 10 * time.Second
 
 // noteGreeting follows a SYN-ACK. A client's time counts from its own first.
 func (h *host) noteGreeting(c *conn) {
-	// A store may lose a death that a front remembers, and let that gateway join again. It is still declared dead.
-	refuses := func(f *front) bool { return f.refused[h.addr] == h.self || slices.Contains(f.barred, h.self) }
-	if (h.doomed || h.wasBlamed && slices.ContainsFunc(h.fronts, refuses)) && c.home == nil {
+	if h.doomed && c.home == nil {
 		c.excuse("a stale front sent its SYN to a gateway that is declared dead")
 	}
 	if c.greeters = append(c.greeters, h); len(c.greeters) > 1 || c.ghost {
@@ -58,6 +56,15 @@ func (h *host) noteGreeting(c *conn) {
 			c.excuse("its SYN cookie came back too late")
 		}
 	})
+}
+
+// excuseGreeted is for a dead gateway, whose SYN-ACKs need no lease. A client that has had anything more from it must survive.
+func (h *host) excuseGreeted() {
+	for _, c := range h.conns {
+		if slices.Contains(c.greeters, h) && (c.home == nil || c.home.host == h) && c.promised == (endpoint{}) {
+			c.excuse("a gateway that is declared dead answered its SYN, and nothing else")
+		}
+	}
 }
 
 // giveUp runs when a kernel or an agent ends s.

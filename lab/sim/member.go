@@ -56,7 +56,8 @@ func (m *member) tell(in failover.Input) {
 func (m *member) feed(in failover.Input) {
 	out := m.machine.Step(m.now, m.node, in)
 	if m.gate.toldOfDeath && m.wasBlamed && !m.doomed && !out.Dead {
-		// A front remembers a death that the store has lost. That death has had its excuses, and gives no more.
+		// A front remembers a death that the store has lost. That death has had its excuses, and gives only the one that any does.
+		m.excuseGreeted()
 		m.restart()
 		return
 	}
