@@ -33,6 +33,8 @@ const (
 	ForFronts = 2750 * time.Millisecond
 	// catchUp is how much faster it goes to make up for the time that it gave way.
 	catchUp = 1.5
+	// slowdown is how much longer than those so far the rest of the handoffs are allowed to take.
+	slowdown = 1.5
 	// timerSlack is how late a handoff may begin and not delay the next. Several may be due between two wake-ups.
 	timerSlack = 4 * time.Millisecond
 	// lookAhead is the work by which an operation keeps ahead of its latest.
@@ -52,7 +54,8 @@ type Pace struct {
 	total   int
 	spent   int
 	moved   int
-	frozen  time.Duration // the sum of the freezes that moved those
+	worked  time.Duration // how long any handoff has been under way
+	counted time.Time     // up to which that is counted
 	next    time.Time     // by the rate of catching up
 	lanes   lanes
 	hurried bool
@@ -147,17 +150,18 @@ func (p *Pace) Due(b placement.Batch) time.Time {
 
 // Begin notes that a handoff has begun.
 func (p *Pace) Begin(now time.Time, b placement.Batch) {
+	p.countWork(now)
 	p.lanes.begin(b)
 	if p.spent += work(b); p.earliest.rate > 0 {
 		p.next = now.Add(min(max(p.next.Sub(now), -timerSlack), 0) + seconds(float64(work(b))/p.earliest.rate/catchUp))
 	}
 }
 
-// SurelyEndsIn reports whether the rest would be done in that time on a busy host, and also one
-// handoff after another at the speed seen so far. Until some connections have moved, nothing is sure.
+// SurelyEndsIn reports whether the rest would be done in that time, though the hosts became slower than they have
+// been while handoffs ran. Until some connections have moved, nothing is sure.
 func (p *Pace) SurelyEndsIn(left time.Duration) bool {
-	rest := max(p.total-p.spent, 0)
-	return p.moved >= Batch && max(Longest(rest), p.frozen/time.Duration(p.moved)*time.Duration(rest)+ForFronts) <= left
+	rest := float64(max(p.total-p.spent, 0))
+	return p.moved >= Batch && seconds(slowdown*rest*p.worked.Seconds()/float64(p.moved))+ForFronts <= left
 }
 
 // HasRoom reports whether another handoff may join those under way.
@@ -168,8 +172,16 @@ func (p *Pace) End(now time.Time, b placement.Batch, d handoff.Decided) {
 	if d.Outcome != handoff.Committed {
 		p.spent -= work(b) // it will have to be done again
 	}
-	p.moved, p.frozen = p.moved+d.Moved, p.frozen+d.Frozen
+	p.countWork(now)
+	p.moved += d.Moved
 	p.lanes.end(b, d, p.terms(now))
+}
+
+func (p *Pace) countWork(now time.Time) {
+	if p.lanes.handoffs > 0 {
+		p.worked += now.Sub(p.counted)
+	}
+	p.counted = now
 }
 
 // Overdue reports whether the operation is so late that it puts time first.
