@@ -198,6 +198,21 @@ func TestAMarkThatTheWatchHasNotShownIsNotWaitedOut(t *testing.T) {
 	m.expect(steering.Route{})
 }
 
+func TestASecondMarkIsWaitedOutAfresh(t *testing.T) {
+	m := newMember(t, 1)
+	owner := &m.store.Members.Gateways[0]
+	owner.Unheard = 1
+	m.watch()
+	m.run(failover.ResetProof)
+	owner.Unheard = 2 // the watch does not show that it was back in between
+	m.watch()
+	m.run(failover.ResetProof)
+	m.expect(steering.Route{})
+	if m.run(2 * time.Second); m.route == (steering.Route{}) {
+		t.Error("the bucket has no successor")
+	}
+}
+
 func TestAReturningGatewayTakesNoBucketFromASourceThatHasLostIt(t *testing.T) {
 	m := newMember(t, 1)
 	m.store.Holdings[0].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 2}, Target: gw(2)}}

@@ -43,12 +43,13 @@ func (o Obstacle) MayHaveEnded() bool {
 	return o.Tried && (o.Why.Code == reason.Closed || o.Why.Code == reason.Busy)
 }
 
-var lateToYield = reason.Application.Because("its application did not yield in time")
+// LateToYield is why a connection stays whose worker is only slow, as in a burst.
+var LateToYield = reason.Application.Because("its application did not yield in time")
 
 // keepsDeclining needs a recent try. While the bucket's owner is away there is none, and an old answer proves nothing.
 func (n *Node) keepsDeclining(e *entry) bool {
 	byTarget := strings.HasPrefix(e.stays.Text, refusedByTarget(reason.Reason{}).Text)
-	return e.stays.Code == reason.Application && e.stays != lateToYield && e.late == 0 && !byTarget && n.now < e.retry+time.Second
+	return e.stays.Code == reason.Application && e.stays != LateToYield && e.late == 0 && !byTarget && n.now < e.retry+time.Second
 }
 
 var sharesTuple = reason.Closed.Because("an earlier connection from its address and port has ended, and its application has yet to close that")

@@ -125,7 +125,7 @@ func (s *source) hold() {
 	s.silent = len(late)
 	for _, l := range late {
 		// Once may be bad luck. After that it gets more time, at nobody else's cost.
-		e, why := l.entry, lateToYield
+		e, why := l.entry, LateToYield
 		if e.late++; e.late > 1 && !s.isBehind(l) {
 			e.alone = true
 		}

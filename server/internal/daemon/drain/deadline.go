@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
@@ -74,7 +75,7 @@ func (op *Operation) watchForHindrance(ctx context.Context) {
 			return
 		}
 		for why := range s.Blockers {
-			if before.Blockers[why] > 0 && why.Code != reason.Handshake && why.Code != reason.Busy {
+			if before.Blockers[why] > 0 && isHindrance(why) && why.Code != reason.Busy {
 				op.hindered.Store(true)
 			}
 		}
@@ -82,10 +83,14 @@ func (op *Operation) watchForHindrance(ctx context.Context) {
 	}
 }
 
-// hinders leaves out handshakes, which a deadline gives up in time.
+// isHindrance leaves out handshakes, which a deadline gives up in time, and busy workers, which haste would make busier.
+func isHindrance(why reason.Reason) bool {
+	return why.Code != reason.Handshake && why != handoff.LateToYield
+}
+
 func (inv Inventory) hinders() bool {
 	for _, o := range inv.Obstacles {
-		if o.Why.Code != reason.Handshake {
+		if isHindrance(o.Why) {
 			return true
 		}
 	}

@@ -58,6 +58,8 @@ func TestADrainLeavesItsNoticeToWhatCannotMove(t *testing.T) {
 		{request, false, false},
 		{handoff.Unfinished, true, false},
 		{handoff.Unfinished, false, false},
+		{handoff.LateToYield, true, false},
+		{handoff.LateToYield, false, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g := hinderedGateway{holding(time.Now().Add(time.Hour)), c.why, c.foreseen}
