@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"maps"
 	"net"
 	"os/exec"
@@ -90,7 +91,7 @@ func TestAnIncompatibleBuildIsRefusedAndTouchesNothing(t *testing.T) {
 	far := build(t, "far", farRelease)
 	refusals := map[string][]string{
 		build(t, "reshaped", reshaped): {`another shape of "counters"`, "reboot this node"},
-		far:                            {"the fleet has version 3 of the wire protocol", "relay far speaks versions 98 to 99", "go back"},
+		far:                            {fmt.Sprintf("the fleet has version %d of the wire protocol", version.Wire.Newest), "relay far speaks versions 98 to 99", "go back"},
 	}
 	f := start(t)
 	for relay, phrases := range refusals {

@@ -33,8 +33,6 @@ const (
 	ForFronts = 2750 * time.Millisecond
 	// catchUp is how much faster it goes to make up for the time that it gave way.
 	catchUp = 1.5
-	// slowdown is how much longer than those so far the rest of the handoffs are allowed to take.
-	slowdown = 1.5
 	// timerSlack is how late a handoff may begin and not delay the next. Several may be due between two wake-ups.
 	timerSlack = 4 * time.Millisecond
 	// lookAhead is the work by which an operation keeps ahead of its latest.
@@ -157,11 +155,11 @@ func (p *Pace) Begin(now time.Time, b placement.Batch) {
 	}
 }
 
-// SurelyEndsIn reports whether the rest would be done in that time, though the hosts became slower than they have
-// been while handoffs ran. Until some connections have moved, nothing is sure.
+// SurelyEndsIn reports whether the rest would be done in that time, with the fronts' share left over, at the
+// speed seen while handoffs ran. More lanes are still in reserve. Until some connections have moved, nothing is sure.
 func (p *Pace) SurelyEndsIn(left time.Duration) bool {
 	rest := float64(max(p.total-p.spent, 0))
-	return p.moved >= Batch && seconds(slowdown*rest*p.worked.Seconds()/float64(p.moved))+ForFronts <= left
+	return p.moved >= Batch && seconds(rest*p.worked.Seconds()/float64(p.moved))+ForFronts <= left
 }
 
 // HasRoom reports whether another handoff may join those under way.
