@@ -41,7 +41,7 @@ func probePrograms(read func() (*ebpf.CollectionSpec, error)) error {
 	}
 	// The verifier skips what is dead, and with no VIP nearly everything is.
 	all := settings{VipCount: uint32(MaxVIPs), Mtu: 1500, SharesKernel: 1, HasOpenPorts: 1}
-	all.setEgress(steering.Layout{Buckets: 1 << 16, Egress: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}})
+	all.setEgress(steering.Layout{Buckets: 1 << 16, Egress: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("2001:db8::/120")}})
 	if err := spec.Variables["settings"].Set(all); err != nil {
 		return err
 	}

@@ -22,6 +22,26 @@ struct {
 	__type(value, __u32);
 } resets_paced SEC(".maps");
 
+// These two are global, since a trie's key on their callers' stacks costs Linux 6.1's verifier a quarter of its limit.
+__noinline int put_waiter(const struct flow *flow, __u32 ack, __u32 holder)
+{
+	if (!flow)
+		return 0;
+	struct waiter now = {ack, holder}, *noted = trie_find(&waiting, *flow);
+	if (noted)
+		*noted = now;
+	else
+		trie_put(&waiting, *flow, &now);
+	return 0;
+}
+
+__noinline int forget_waiter(const struct flow *flow)
+{
+	if (flow && trie_find(&waiting, *flow)) // which takes no lock
+		trie_delete(&waiting, *flow);
+	return 0;
+}
+
 // note_waiter takes a copy. That was queued behind its original, so a handshake which that finished has a socket.
 INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 type, const struct tcp_header *in, route_t route)
 {
@@ -30,17 +50,7 @@ INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 t
 	__u32 state = socket_state(skb, flow, type);
 	if ((state != BPF_TCP_CLOSE && state != BPF_TCP_LISTEN) || has_just_closed(flow))
 		return;
-	struct waiter now = {bpf_ntohl(in->ack), route_peer(route)}, *noted = trie_find(&waiting, *flow);
-	if (noted)
-		*noted = now;
-	else
-		trie_put(&waiting, *flow, &now);
-}
-
-INLINE void forget_waiter(const struct flow *flow)
-{
-	if (trie_find(&waiting, *flow)) // which takes no lock
-		trie_delete(&waiting, *flow);
+	put_waiter(flow, bpf_ntohl(in->ack), route_peer(route));
 }
 
 INLINE bool awaits_its_turn(const struct flow *flow)

@@ -54,7 +54,8 @@ struct {
 // nonce_of changes every 4.3 s.
 INLINE __u16 nonce_of(__u64 time) { return time >> 32 | ASKS; }
 
-INLINE __u64 challenges_of(__u64 hash, __u32 epoch, __u16 nonce, __u32 which)
+// challenges_of is global so that the verifier goes through it only once.
+__noinline __u64 challenges_of(__u64 hash, __u32 epoch, __u32 nonce, __u32 which)
 {
 	__u64 v[4];
 	sip_start_signing(v, which);
@@ -222,15 +223,23 @@ INLINE __u32 answered_by(__u32 seq, __u64 challenges)
 	return bits;
 }
 
-INLINE void note_duplicate(const struct flow *flow, __u64 hash, route_t route, __u32 seq)
+// answered_lately tries this nonce and the last, each with either key. It is global so that the verifier goes through it only once.
+__noinline __u32 answered_lately(__u64 hash, __u32 epoch, __u32 seq)
 {
 	__u64 now = bpf_ktime_get_boot_ns();
+	__u32 bits = 0;
+#pragma nounroll
+	for (__u64 i = 0; i < 4; i++)
+		bits |= answered_by(seq, challenges_of(hash, epoch, nonce_of(now - (i >> 1 << 32)), i & 1));
+	return bits;
+}
+
+INLINE void note_duplicate(const struct flow *flow, __u64 hash, route_t route, __u32 seq)
+{
 	struct answers p = {.epoch = route_epoch(route)};
 
 	note_sign(route, ANSWERED);
-#pragma nounroll
-	for (__u64 i = 0; i < 4; i++) // this nonce and the last, each with either key
-		p.bits |= answered_by(seq, challenges_of(hash, p.epoch, nonce_of(now - (i >> 1 << 32)), i & 1));
+	p.bits = answered_lately(hash, p.epoch, seq);
 	struct answers *earlier = bpf_map_lookup_elem(&witnesses, flow);
 	if (p.bits && earlier && earlier->epoch == p.epoch)
 		p.bits |= earlier->bits;
