@@ -419,6 +419,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [X45: one connection that could not move kept a drained host from rebooting](X45-a-worker-holds-a-reboot.md)
 - [X46: a killed edge ended plain streams cleanly](X46-a-killed-edge-sent-fins.md)
 - [X47: a client of HTTP/1.0 could not reach a backend over TLS](X47-alpn-for-http-10.md)
+- [A burst made a drain hurry](a-burst-rushed-the-drain.md)
 - [A cut from the log made fast readers slow](a-cut-made-fast-readers-slow.md)
 - [Two plain uses of the proxy that unreleased fixes had broken](a-dismissed-probe-and-a-dropped-keep-alive.md)
 - [A large drain swamped the message router](a-drain-swamps-the-router.md)
@@ -462,6 +463,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A reset after both FINs, with no move](reset-after-late-data.md)
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)
 - [A 3 s outage that cost 13 s](slow-restarts.md)
+- [The gate outgrew the verifier of Linux 6.1](the-gate-outgrew-the-oldest-verifier.md)
 - [The adoption guide's proxy turned a reset into a FIN](the-guides-proxy-hid-a-reset.md)
 - [Tidewater's worker exited with its clients](tidewater-exited-with-its-clients.md)
 - [A drain ended TLS handshakes and did not count them](tls-handshakes-went-uncounted.md)

@@ -1,7 +1,7 @@
 # The handoff's first step, on 32 cores
 
 **The problem.** Batches, streams, flat snapshots and lanes were each measured on four or five shared cores, where together they took a move from about 340 µs to 220. The goal for this step was under 200.
-On 32 cores **nearly all of that gain is gone.** The freeze is less than half as long, and the stall is shorter, but a move costs what it did and a drain is no quicker.
+On 32 cores **nearly all of that gain is gone.** The freeze is less than half as long, and the stall is shorter, but a move costs nearly what it did and a drain is hardly quicker.
 
 ## In turn with 4c1246d1
 
@@ -17,6 +17,18 @@ On 32 cores **nearly all of that gain is gone.** The freeze is less than half as
 | | new | 0.2 | 3.65 | 43 (46) | 13, 30 | 415 | 87, 151 |
 
 The new build makes twice as many handoffs, of 60 where they were of 115. Our reading is that their fixed cost has eaten what was saved for each socket. The old build was not run with small handoffs, so that is not proved.
+
+A second machine was calm. It ran `49f283f5` in turn with 4c1246d1, with seeds 8301 to 8303. The first steady run of 4c1246d1 had 2 s stolen.
+
+| | 4c1246d1 | new |
+|---|---|---|
+| the steady drain, s | 5.29, 3.31, 3.56 | 3.73, 2.94, 3.14 |
+| its p99, ms (control) | 184 (34), 61 (30), 59 (28) | 34 (37), 35 (34), 44 (29) |
+| its freeze's p50, ms | 34, 34, 34 | 13, 13, 13 |
+| µs a move | 584, 407, 434 | 432, 373, 368 |
+| µs a delivery | 52, 50, 52 | 47, 45, 46 |
+| shedding 10,000, s | 0.73, 0.55, 0.59 | 0.60, 0.74, 0.68 |
+| its p99, ms | 62, 56, 51 | 31, 58, 30 |
 
 ## Three guesses, each tried alone
 

@@ -30,3 +30,4 @@ These designs were built and not kept. Each applies to the commit of its time, a
 - [serving-threads.patch](serving-threads.patch)
 - [smaller-handoffs.patch](smaller-handoffs.patch)
 - [smaller-handoffs-settings.patch](smaller-handoffs-settings.patch)
+- [stop-spreading.patch](stop-spreading.patch)

@@ -175,8 +175,6 @@ func (f Fleet) Shed(ctx context.Context, from string, count int) (outcome Outcom
 	return outcome, err
 }
 
-// run runs a command. It decodes its output into result, if that is not nil,
-// even when the command fails.
 // Rekey runs "relay rekey".
 func (f Fleet) Rekey(ctx context.Context) error { return f.run(ctx, nil, nil, "rekey") }
 
@@ -185,6 +183,8 @@ func (f Fleet) Remove(ctx context.Context, gateway string) error {
 	return f.run(ctx, nil, nil, "remove", "--role", "gateway", gateway)
 }
 
+// run runs a command. It decodes its output into result, if that is not nil,
+// even when the command fails.
 func (f Fleet) run(ctx context.Context, result any, progress io.Writer, args ...string) error {
 	var stderr strings.Builder
 	cmd := f.Command(ctx, args...)
