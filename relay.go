@@ -99,7 +99,7 @@ type Conn interface {
 	//
 	// From then on nothing waits. Read returns ErrWouldBlock if there is no input.
 	// Except on Windows, it has then just asked the kernel.
-	// Write sends what the kernel has room for and keeps the rest as a backlog,
+	// Write sends what the socket has room for and keeps the rest as a backlog,
 	// which is sent in the background and travels in a move. It fails, and writes
 	// nothing, if the backlog could pass 8 MiB. Write deadlines have no effect.
 	//
@@ -111,7 +111,7 @@ type Conn interface {
 	// Wake has a parked connection's wake function called soon.
 	Wake()
 
-	// Backlog returns how many bytes have been written that the kernel has yet to take.
+	// Backlog returns how many bytes have been written beyond the socket's buffer.
 	Backlog() int
 }
 

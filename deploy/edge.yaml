@@ -3,6 +3,7 @@
 # Each key is a flag's name. One at the top is the default for every listener.
 
 check-interval: 2s
+#access-log: /var/log/relay/edge.log
 
 listeners:
   - listen: :443
@@ -16,8 +17,14 @@ listeners:
     #idle-timeout: 4m
     # With no certificate, everything is passed through.
     #cert: [/etc/relay/edge/example.com.pem, /etc/relay/edge/example.org.pem]
+    #client-ca: /etc/relay/edge/devices.pem
+    #client-crl: /etc/relay/edge/revoked.pem
     #alpn: [h2, http/1.1]
     #proxy-protocol: true
+    # Read HTTP/1.1, to route by host or path and to set X-Forwarded-For. Then alpn cannot have h2.
+    #http: true
+    #routes:
+    #  - {host: chat.example.com, path: /ws, backend: 10.0.3.5:8080}
 
   - listen: :1883
     backend: 10.0.1.7:8883

@@ -68,6 +68,9 @@ store-member:
   #data-dir: /var/lib/relay
   #run-dir: /run/relay
 
+  # Where it listens, if 'addr' is only forwarded to this host. The default is 'addr'.
+  #listen: 10.244.1.7
+
   # With no leader, start only once every member answers. With false, writes are
   # lost if this disk was rolled back to a snapshot. See store.md.
   #wait-for-all: true

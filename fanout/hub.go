@@ -17,6 +17,7 @@ type Hub struct {
 	older  []*message // of an answer that has begun to arrive
 
 	mark     Mark              // the latest that the hub has heard of
+	brought  *Mark             // the last that a subscriber came with
 	run      uint64            // of its router
 	proved   map[uint64]uint64 // by run: up to where other routers' marks are known to be of the same history
 	expiring uint64            // the log will not keep messages up to this one for long

@@ -65,6 +65,15 @@ func (h *Hub) believes(m Mark) bool {
 // covers reports whether the hub's own mark proves all that m does.
 func (h *Hub) covers(m Mark) bool { return h.believes(m) && m.Seq <= h.mark.Seq }
 
+// share returns a copy of m that is never changed. Subscribers that move together come with the same.
+func (h *Hub) share(m Mark) *Mark {
+	if h.brought == nil || *h.brought != m {
+		h.brought = new(Mark)
+		*h.brought = m
+	}
+	return h.brought
+}
+
 // doubt returns a mark that the subscriber came with, and that the archive has yet to be asked about.
 func (s *Subscriber) doubt() (Mark, bool) {
 	i := slices.IndexFunc(s.subs, func(sub *subscription) bool { return sub.mark != nil && !s.hub.believes(*sub.mark) })

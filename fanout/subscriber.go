@@ -34,7 +34,7 @@ type subscription struct {
 	owner        *Subscriber
 	topic        *topic
 	after, until uint64
-	mark         *Mark // that it came with, unless the hub's own said as much
+	mark         *Mark // that it came with, unless the hub's own said as much; others may share it
 	index        int   // in topic.subs
 }
 
@@ -55,7 +55,7 @@ func (sub *subscription) offer(m *message) {
 // one subscriber after another on a few goroutines, so write must not wait. If
 // write leaves messages untaken, it is not called for them again.
 func (h *Hub) NewSubscriber(positions []Position, write func()) *Subscriber {
-	s := &Subscriber{hub: h, write: write}
+	s := &Subscriber{hub: h, write: write, subs: make([]*subscription, 0, len(positions))}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for i, p := range positions {
@@ -179,8 +179,7 @@ func (s *Subscriber) insert(p Position) {
 		if p.Mark == lostMark {
 			s.fail(logLost)
 		} else if p.Mark != (Mark{}) && !s.hub.covers(p.Mark) {
-			sub.mark = new(Mark)
-			*sub.mark = p.Mark
+			sub.mark = s.hub.share(p.Mark)
 		}
 		sub.topic.list(sub)
 		s.subs = slices.Insert(s.subs, i, sub)

@@ -17,6 +17,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Routers, "routers", o.Routers, "how many BGP routers to put before the fronts (needs bird2)")
 	flags.BoolVar(&o.Keepalived, "keepalived", o.Keepalived, "share the VIPs by VRRP, on one flat subnet (needs keepalived)")
 	flags.BoolVar(&o.Firewall, "firewall", o.Firewall, "give gateways and fronts a stateful firewall that drops by default (needs nftables)")
+	flags.BoolVar(&o.GRO, "gro", o.GRO, "give the fleet's nodes packets of a wire's size, which they merge as a card's driver does")
 	flags.BoolVar(&o.FixedARP, "fixed-arp", o.FixedARP, "on a flat subnet, give every node the gateways' link addresses for good")
 	flags.IntVar(&o.Clients, "clients", o.Clients, "how many client nodes")
 	flags.IntVar(&o.Workers, "workers", o.Workers, "workers of each service on each gateway")

@@ -7,6 +7,7 @@ require (
 	github.com/cilium/ebpf v0.22.0
 	github.com/coder/websocket v1.8.17
 	github.com/gobwas/ws v1.5.0
+	github.com/godbus/dbus/v5 v5.1.0
 	github.com/gopacket/gopacket v1.8.0
 	github.com/prometheus/common v0.67.5
 	github.com/spf13/cobra v1.10.2

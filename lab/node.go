@@ -85,7 +85,7 @@ func (l *Lab) layOut() {
 	add(l.options.Clients, "client", Client, fabric.Clients)
 	add(l.options.Routers, "router", Router, fabric.Routers)
 	l.backbone = l.newNode(backboneName, "", fabric.Services, 1)
-	l.router = fabric.Router{Machine: l.newMachine(routerName), Flat: l.options.Routers > 0 || l.options.Keepalived}
+	l.router = fabric.Router{Machine: l.newMachine(routerName), Flat: l.options.Routers > 0 || l.options.Keepalived, GRO: l.options.GRO}
 }
 
 func (l *Lab) newNode(name string, role Role, zone fabric.Zone, number int) node {

@@ -62,6 +62,10 @@ type Options struct {
 	FixedARP   bool `json:"fixed_arp,omitempty"`  // on a flat subnet, packets for a gateway that is off still reach the wire
 	Firewall   bool `json:"firewall,omitempty"`   // gateways and fronts track connections, and drop by default
 
+	// GRO shows what a packet costs on a real card, and has gateways merge the tunnel's. It is off since whole batches
+	// cost the lab's own network far less. Turn it on to measure bulk traffic, or to test merging. See journal/decisions/a-tunnel-that-merges.md.
+	GRO bool `json:"gro,omitempty"`
+
 	// EchoOnly fits more gateways on a machine, and is off since the contract's lab has Tidewater. Turn it on for hundreds. Its gain was
 	// reasoned, not measured: see journal/measurements/scale.md. Proxy is off since it needs a backend that you start. Turn it on to try one. It has no
 	// gain to measure: see journal/decisions/proxy.md.

@@ -99,3 +99,13 @@ func BenchmarkMove(b *testing.B) {
 		must(b, err)
 	}
 }
+
+// BenchmarkCheckOfCertificates is what a client's, and its issuer's, add to a move.
+func BenchmarkCheckOfCertificates(b *testing.B) {
+	own, issuer := layertest.Certificate("pump", layertest.NewKey()).Leaf.Raw, layertest.Certificate("root", layertest.NewKey()).Leaf.Raw
+	f := facts{presented: chain{own}, verified: []chain{{own, issuer}}}
+	b.ReportAllocs()
+	for b.Loop() {
+		must(b, f.check())
+	}
+}

@@ -36,7 +36,8 @@ type Conn struct {
 	out          *direction
 	writeClosed  bool // close_notify has been sent
 	writeErr     error
-	brokenByPeer bool // its input has set writeErr
+	brokenByPeer bool   // its input has set writeErr
+	recordLimit  uint16 // the most data in a record, if the client has asked for small ones; it never changes
 
 	// These let the two sides tell each other something without waiting.
 	updateOwed  atomic.Bool  // the peer has asked for a KeyUpdate

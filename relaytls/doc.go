@@ -29,6 +29,8 @@
 //     allows them.
 //   - Keying material cannot be exported.
 //   - Records are as large as each Write allows; there is no dynamic sizing.
+//   - A client that asks for small records (RFC 6066 or RFC 8449) gets its data
+//     in those. It is not told so, and the handshake's own are not cut.
 //   - A TLS 1.2 session resumes only from a ticket that this package issued. If
 //     GetConfigForClient returns a config, that config's own ticket keys are
 //     used for TLS 1.2, so return one that lasts or that has had its keys set.

@@ -25,6 +25,9 @@ func (c *Conn) ConnectionState() ConnectionState {
 	return state
 }
 
+// ServerName is that of ConnectionState, and parses nothing.
+func (c *Conn) ServerName() string { return c.facts.serverName }
+
 // facts are a ConnectionState whose certificates are left encoded, which makes
 // them a fraction of the size.
 type facts struct {

@@ -24,6 +24,7 @@ func serverHandshake(ctx context.Context, inner relay.Conn, config *tls.Config) 
 	if err := c.takeOver(server.ConnectionState(), secrets, wire); err != nil {
 		return nil, err
 	}
+	c.recordLimit = uint16(wire.hello.Hello().MaxPlaintext(c.out.suite.tls13))
 	return c, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/tidewater/relay/internal/layer/layertest"
 )
 
 func TestATargetDeclinesStateThatItCannotRead(t *testing.T) {
@@ -26,6 +28,9 @@ func TestATargetDeclinesStateThatItCannotRead(t *testing.T) {
 		"no secret":       edited(func(s *saved) { s.in.keys.secret = nil }),
 		"whole KeyUpdate": edited(func(s *saved) { s.keyUpdate = keyUpdate(0) }),
 		"bad certificate": edited(func(s *saved) { s.facts.presented = chain{{1, 2, 3}} }),
+		"bad issuer": edited(func(s *saved) {
+			s.facts.verified = []chain{{layertest.Certificate("a", layertest.NewKey()).Leaf.Raw, {1, 2, 3}}}
+		}),
 	}
 	for size := range good {
 		bad[fmt.Sprint("cut to ", size)] = format.Wrap(good[:size], nil)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net"
 
+	"github.com/tidewater/relay/internal/hello"
 	"github.com/tidewater/relay/internal/layer"
 )
 
@@ -22,6 +23,7 @@ type tap struct {
 	input    *layer.Input
 	left     int // of the record being read
 	isClient bool
+	hello    hello.Reader // the client's, if this is the server
 
 	sent                []byte     // everything written
 	typ                 recordType // of the record being read
@@ -29,7 +31,14 @@ type tap struct {
 	receivedSinceChange uint64     // records since the peer's ChangeCipherSpec
 }
 
-func (t *tap) Read(p []byte) (int, error) {
+func (t *tap) Read(p []byte) (n int, err error) {
+	if n, err = t.read(p); !t.isClient {
+		t.hello.Add(p[:n])
+	}
+	return n, err
+}
+
+func (t *tap) read(p []byte) (int, error) {
 	if t.left == 0 {
 		return t.readHeader(p)
 	}
@@ -77,8 +86,8 @@ func (t *tap) randoms() (client, server []byte) {
 }
 
 // appendHello collects the start of a hello, which may span records.
-func appendHello(hello, fragment []byte) []byte {
-	return append(hello, fragment[:min(len(fragment), randomEnd-len(hello))]...)
+func appendHello(start, fragment []byte) []byte {
+	return append(start, fragment[:min(len(fragment), randomEnd-len(start))]...)
 }
 
 // records yields the whole records in a stream.

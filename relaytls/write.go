@@ -14,9 +14,16 @@ var (
 	errExhausted   = errors.New("relaytls: the connection has run out of sequence numbers")
 )
 
-// recordsPerWrite is how many records go to the inner connection at once. It
-// leaves room in the buffer for a KeyUpdate between them.
-const recordsPerWrite = layer.BufferSize / maxRecord
+// overhead is the most that is added to a record's data.
+const overhead = headerSize + 8 + tagSize
+
+// recordSizes returns the most data in a record, and in those that go to the inner connection at once. They leave room in the buffer for a KeyUpdate.
+func (c *Conn) recordSizes() (one, batch int) {
+	if one = int(c.recordLimit); one == 0 {
+		return maxPlaintext, layer.BufferSize / maxRecord * maxPlaintext
+	}
+	return one, (layer.BufferSize/(one+overhead) - 1) * one
+}
 
 // Write sends application data. As in crypto/tls, a Write that fails or times
 // out may leave half a record on the wire, so every later one fails too.
@@ -27,13 +34,14 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if c.guard.Spent() {
 		return 0, net.ErrClosed
 	}
-	if err := layer.CheckRoom(c, len(p)); err != nil {
+	one, batchSize := c.recordSizes()
+	if err := layer.CheckRoom(c, len(p)+len(p)/one*overhead); err != nil {
 		return 0, err
 	}
 	c.idleRecords.Store(0)
 	written := 0
 	for written < len(p) {
-		batch := p[written:min(len(p), written+recordsPerWrite*maxPlaintext)]
+		batch := p[written:min(len(p), written+batchSize)]
 		if err := c.send(func(records []byte) ([]byte, error) { return c.sealData(records, batch) }); err != nil {
 			return written, err
 		}
@@ -93,12 +101,13 @@ func (c *Conn) send(seal func(records []byte) ([]byte, error)) error {
 }
 
 func (c *Conn) sealData(records, data []byte) (_ []byte, err error) {
+	one, _ := c.recordSizes()
 	for len(data) > 0 && err == nil {
 		if c.out.suite.tls13 && (c.updateOwed.Swap(false) || c.out.seq >= keyLifetime) {
 			records, err = c.sealKeyUpdate(records, updateNotRequested)
 			continue
 		}
-		size := min(len(data), maxPlaintext)
+		size := min(len(data), one)
 		records, err = c.sealRecord(records, typeData, data[:size])
 		data = data[size:]
 	}

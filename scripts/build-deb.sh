@@ -68,6 +68,8 @@ install -d "$root/etc/relay"
 # The programs are static, so they carry their libraries' terms.
 {
 	echo "Relay is under the Apache License 2.0: /usr/share/common-licenses/Apache-2.0."
+	echo "Its eBPF program birth.c is under BSD-2-Clause OR GPL-2.0: /usr/share/common-licenses/GPL-2, or the following."
+	cat server/internal/kernel/repair/bpf/LICENSE
 	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' $programs | sort -u |
 		while read -r module dir; do
 			printf '\n== %s\n\n' "$module"

@@ -192,3 +192,67 @@ groups:
         annotations:
           summary: "The fleet has run {{ $value }} builds for a day."
           runbook: docs/guides/runbook.md#builds-mixed
+
+      # These are for relay-edge, and are silent without it.
+      - alert: RelayEdgeDown
+        expr: up{job="relay-edge"} == 0 unless on (instance) last_over_time(relay_mode{mode="drained"}[1h]) == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "An edge on {{ $labels.instance }} does not answer, and its gateway was not drained."
+          runbook: docs/guides/runbook.md#edge-down
+
+      - alert: RelayEdgeUnserved
+        expr: increase(relay_edge_unserved_total[5m]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The edge on {{ $labels.instance }} reaches no backend for clients of {{ $labels.listen }}."
+          runbook: docs/guides/runbook.md#edge-unserved
+
+      - alert: RelayEdgeBackendDown
+        expr: max by (backend) (relay_edge_backend_down) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backend {{ $labels.backend }} fails the edge's health checks."
+          runbook: docs/guides/runbook.md#edge-backend-down
+
+      - alert: RelayEdgeBadResponses
+        expr: sum by (listen) (rate(relay_edge_http_errors_total{status="502"}[5m])) > 0.01 * sum by (listen) (rate(relay_edge_requests_total[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of the requests to {{ $labels.listen }} get a 502."
+          runbook: docs/guides/runbook.md#edge-bad-responses
+
+      - alert: RelayEdgeRefusing
+        expr: increase(relay_edge_refused_total{limit="max-connections"}[5m]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The edge on {{ $labels.instance }} refuses new clients of {{ $labels.listen }}, at its max-connections."
+          runbook: docs/guides/runbook.md#edge-refusing
+
+      - alert: RelayEdgeHandshakesFailing
+        expr: sum by (listen) (rate(relay_edge_handshake_failures_total{reason=~"refused|alert"}[5m])) > 1 + sum by (listen) (rate(relay_edge_accepted_total[5m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Most TLS handshakes at {{ $labels.listen }} fail."
+          runbook: docs/guides/runbook.md#edge-handshakes-failing
+
+      - alert: RelayEdgeCertificateExpiring
+        expr: min by (file) (relay_edge_certificate_expiry_timestamp_seconds - time() < 14 * 86400 and changes(relay_edge_certificate_expiry_timestamp_seconds[14d]) == 0 or relay_edge_certificate_expiry_timestamp_seconds - time() < 3600)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The edge's {{ $labels.file }} expires soon, and has not been renewed."
+          runbook: docs/guides/runbook.md#edge-certificate-expiring
+
+      - alert: RelayEdgeLogDropping
+        expr: increase(relay_edge_access_log_dropped_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The edge on {{ $labels.instance }} drops lines of its access log."
+          runbook: docs/guides/runbook.md#edge-log-dropping

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"net"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ func runGateway(stopping context.Context, args []string) error {
 	host := flags.String("backbone", "", "the `IP` address of the backbone and the auth service")
 	certFile := flags.String("cert", "", "a certificate `file`, which turns on TLS and WebSocket")
 	keyFile := flags.String("key", "", "the certificate's key `file`")
+	flags.DurationVar(&gateway.Listening.KeepAlive, "keepalive", 15*time.Second, "how long a client may be idle before it is probed")
 	parseFlags(flags, args, "name", "backbone")
 
 	// The server outlives the signal: it serves each connection until that has left.

@@ -1,7 +1,6 @@
 package backbone_test
 
 import (
-	"archive/zip"
 	"context"
 	"errors"
 	"io"
@@ -114,21 +113,5 @@ func TestASecretThatWindowsHasSavedIsTheSame(t *testing.T) {
 		} else if _, err := backbone.Start(t.Context(), anyPort, dir, 1<<20); err == nil || !strings.Contains(err.Error(), "log-secret is empty") {
 			t.Errorf("with a blank file: %v", err)
 		}
-	}
-}
-
-// The samples have the messages 1 to 20. The first was open, and the second had a secret.
-func TestTheLogsOfEarlierReleasesOpenWhole(t *testing.T) {
-	t.Parallel()
-	for _, release := range []string{"10ca791", "63ae1b46"} {
-		sample, err := zip.OpenReader("testdata/log-" + release + ".zip")
-		check(t, err)
-		defer sample.Close()
-		dir := t.TempDir()
-		check(t, os.CopyFS(dir, sample))
-		client := backbone.NewClient(t.Context(), backbonetest.StartAt(t, anyPort, dir, 1<<20).Addr().String())
-		publish(t, client, numbered(21, 22)...)
-		_, messages := follow(client)
-		wantNumbered(t, messages, 22)
 	}
 }

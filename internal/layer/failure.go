@@ -27,9 +27,14 @@ func (f *earlierFailure) Unwrap() error { return f.cause }
 // build that knows nothing of failures refuses only those that have one.
 func (f Failures) Encode(e *Encoder) {
 	if f.Read != nil || f.Write != nil {
-		encodeFailure(e, f.Read)
-		encodeFailure(e, f.Write)
+		f.EncodeAlways(e)
 	}
+}
+
+// EncodeAlways is Encode, for a state in which more follows.
+func (f Failures) EncodeAlways(e *Encoder) {
+	encodeFailure(e, f.Read)
+	encodeFailure(e, f.Write)
 }
 
 func encodeFailure(e *Encoder, err error) {

@@ -31,7 +31,7 @@ func TestADrainCountsAHandshakeBeforeItsProtocolHearsOfTheEnd(t *testing.T) {
 			return nil, ctx.Err()
 		},
 	}}
-	if l.handshake(conn, nil, overdue) != nil || !conn.inTime {
+	if l.handshake(conn, nil, overdue, l.protocol.Handshake) != nil || !conn.inTime {
 		t.Errorf("it was counted in time: %v", conn.inTime)
 	}
 }

@@ -31,10 +31,15 @@ func Recv(fd int, p []byte) (int, error) {
 }
 
 // Readable reports whether there is input.
-func Readable(fd int) bool {
-	poll, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
+func Readable(fd int) bool { return ready(fd, unix.POLLIN) }
+
+// Writable reports whether there is room for output. If not, the kernel tells the socket's pollers when there is.
+func Writable(fd int) bool { return ready(fd, unix.POLLOUT) }
+
+func ready(fd int, event int16) bool {
+	poll, now := unix.PollFd{Fd: int32(fd), Events: event}, unix.Timespec{}
 	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
-	return poll.Revents&unix.POLLIN != 0
+	return poll.Revents&event != 0
 }
 
 // atUrgentByte, unlike POLLPRI, also holds once the application has taken that byte.

@@ -28,3 +28,7 @@ func PrepareForPair(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)
 	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }
+
+// Nowhere is the index of no device. A socket that is bound to it hears and sends nothing, and no
+// lookup of its addresses finds it. Anybody may bind one so, and only CAP_NET_RAW can undo that.
+const Nowhere = 1<<31 - 1

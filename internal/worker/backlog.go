@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater/relay/internal/poll"
 )
 
-// The backlog is output that Write has accepted and the kernel has not. A parked
+// The backlog is output that Write has accepted and a full socket had no room for. A parked
 // conn makes its own. Any other has one only because a move took over a Write that
 // would have waited. That wait is then the library's to do, with the same patience,
 // and it counts against neither Linger nor a later deadline.
@@ -30,16 +30,22 @@ func timeLeft(deadline time.Time) time.Duration {
 	return time.Until(deadline)
 }
 
-// keep adds p to the backlog.
+// keep adds p to the backlog. Only what the kernel refuses stays in this process (spill.go).
 func (s *socket) keep(p []byte) {
-	if len(s.unflushed) == 0 {
+	if s.backlog() == 0 {
 		s.flushedAt = time.Since(processStart)
+	}
+	if len(s.unflushed) == 0 {
+		p = s.spill(p)
+	}
+	if len(p) > 0 && s.broken == nil && !s.listener.refused.Swap(true) {
+		s.listener.config.Logger.Warn("relay: the kernel has no room for a backlog, so a crash would lose it; raise net.core.wmem_max or net.ipv4.tcp_mem", "client", s.client, "wanted", wideBuffer)
 	}
 	s.unflushed = append(s.unflushed, p...)
 	s.resetOnExit()
 }
 
-func (s *socket) hasRoomForWrite() bool { return len(s.unflushed)+len(s.writing) <= poll.MaxBacklog }
+func (s *socket) hasRoomForWrite() bool { return s.backlog()+len(s.writing) <= poll.MaxBacklog }
 
 // takeOverWrite completes the current Write, if there is one, by keeping what is left of it.
 func (c *Conn) takeOverWrite() {
@@ -62,7 +68,7 @@ func (c *Conn) takeOverWrite() {
 func (c *Conn) awaitBacklog() error {
 	s := c.socket
 	err := s.out.poll(&c.writeDeadline, func(s *socket) bool { return s.flush() || s.send() })
-	if c.allowed <= 0 || c.allowed == forever || c.writeError() != nil {
+	if s.lookAtBacklog(); c.allowed <= 0 || c.allowed == forever || c.writeError() != nil {
 		return err
 	}
 	if c.answering && c.keptWaiting() && !c.renewed {
@@ -86,6 +92,7 @@ func (c *Conn) readBehindBacklog() error {
 	s, deadline := c.socket, c.readDeadline
 	allowed := timeLeft(deadline)
 	err := s.in.poll(&c.readDeadline, (*socket).receive)
+	s.lookAtBacklog()
 	switch stalled := time.Since(processStart) - s.flushedAt; {
 	case allowed <= 0 || allowed == forever || !deadline.Equal(c.readDeadline) || s.broken != nil:
 		return err
@@ -116,7 +123,7 @@ func (c *Conn) Hurry() {
 	})
 }
 
-// resetOnExit has the kernel reset the client if the process ends while there is a backlog.
+// resetOnExit has the kernel reset the client if the process ends while it holds part of a backlog.
 // A FIN would pass off part of the stream as the whole.
 func (s *socket) resetOnExit() {
 	if len(s.unflushed) > 0 && s.ownLinger == nil {
@@ -136,7 +143,7 @@ func (s *socket) restoreLinger() {
 // settleLinger is for a socket that has just been resumed. A zero that no cargo has called the application's
 // is resetOnExit's: a worker in another language may have sent the backlog, and left that as it was.
 func (s *socket) settleLinger() {
-	if s.ownLinger == nil && s.adopted && s.resumed && s.touched && *s.lingerOption() == (unix.Linger{Onoff: 1}) && !s.listener.resets {
+	if s.ownLinger == nil && s.adopted && s.resumed && (s.touched || s.isLeg()) && !s.listener.resets && *s.lingerOption() == (unix.Linger{Onoff: 1}) {
 		s.ownLinger = &unix.Linger{}
 	}
 	if len(s.unflushed) == 0 {

@@ -155,7 +155,7 @@ func TestAnExitNeverPassesOffPartAsTheWhole(t *testing.T) {
 			f := relaytest.New(t)
 			start := func() *relaytest.Process {
 				cmd := exec.Command(os.Args[0])
-				cmd.Env = append(cmd.Environ(), "RELAY_TEST_DOWNLOADS=1")
+				cmd.Env = append(cmd.Environ(), "RELAY_TEST_DOWNLOADS=1", hostEnv+"="+narrowHost) // elsewhere the client gets the whole
 				return f.Start(cmd)
 			}
 			worker := start()

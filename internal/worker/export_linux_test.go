@@ -81,3 +81,34 @@ func AwaitsWrites(ln net.Listener) bool {
 	defer l.mu.Unlock()
 	return l.writes > 0
 }
+
+// WidestAllowed is the largest send buffer that needs no privilege.
+func WidestAllowed() int { return widestAllowed() }
+
+// DropPrivilege makes the process widen buffers as an ordinary user does or, on a narrow host, not at all.
+func DropPrivilege(narrowHost bool) {
+	if unprivileged.Store(true); narrowHost {
+		widest.Store(1)
+	}
+}
+
+// HeldInProcess counts the bytes of c's backlog that the kernel does not have.
+func HeldInProcess(c net.Conn) (n int) {
+	_ = c.(*Conn).do("write", func(s *socket) { n = len(s.unflushed) })
+	return n
+}
+
+// Unplugged counts the descriptors that wait to be closed.
+func Unplugged() int {
+	unplugged.mu.Lock()
+	defer unplugged.mu.Unlock()
+	return len(unplugged.waiting)
+}
+
+// PutOffCloses has them wait as if sockets kept leaving.
+func PutOffCloses(fd int) {
+	unplugged.add([]descriptor{{fd: fd}})
+	unplugged.mu.Lock()
+	defer unplugged.mu.Unlock()
+	unplugged.last = time.Now().Add(time.Hour)
+}

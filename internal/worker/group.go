@@ -93,6 +93,9 @@ func (s *socket) follow(client state) {
 	}
 }
 
+// isLeg is true even once its client has gone. A leg's options are its own, touched or not.
+func (s *socket) isLeg() bool { return s.group != nil && s.group.service != s.service.Value() }
+
 func (s *socket) isFromHost() bool { return s.fromHost }
 
 // steered returns the group as the agent knows it.

@@ -240,7 +240,7 @@ func TestALegThatOutlastsItsClientMovesByItsOwnName(t *testing.T) {
 	d.send("yield{handoff:1 socket:%d}", d.id)
 	d.expect(`declined{handoff:1 socket:%d reason:"the worker does not hold this socket"}`, d.id)
 	d.send("yield{handoff:2 socket:88}")
-	d.expect("yielded{handoff:2 socket:88 cargo{resumed:true write_closed:true closed:true}}")
+	d.expect("yielded{handoff:2 socket:88 cargo{resumed:true write_closed:true closed:true untouched:true}}")
 	d.send("release{handoff:2 socket:88}")
 	d.catchUp()
 }

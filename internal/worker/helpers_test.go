@@ -23,6 +23,9 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	if host := os.Getenv(hostEnv); host == unprivileged || host == narrowHost {
+		worker.DropPrivilege(host == narrowHost)
+	}
 	if os.Getenv("RELAY_TEST_DOWNLOADS") != "" {
 		serveParkedDownloads()
 	}

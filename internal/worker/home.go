@@ -194,8 +194,10 @@ func (c *Conn) Silent() (silent bool) {
 	return silent
 }
 
-// silent looks at the state too, since the kernel's count begins again at a move.
-func (c *Conn) silent() bool { return len(c.state) == 0 && c.socket.tcpInfo().Bytes_received == 0 }
+// silent looks at the state and at what was put back too, since the kernel's count begins again at a move.
+func (c *Conn) silent() bool {
+	return len(c.state) == 0 && !c.socket.reread && c.socket.tcpInfo().Bytes_received == 0
+}
 
 // maxGiveBacks keeps a silent client that cannot move from holding up a drain for ever.
 const maxGiveBacks = 3

@@ -10,7 +10,7 @@ import (
 )
 
 // A parked conn never waits. Its listener's poller says when input has come
-// (package poll), and what the kernel has no room for is flushed in the background.
+// (package poll), and what the kernel has no room for is its backlog.
 
 var errUnwatched = errors.New("relay: the connection is parked, and cannot be watched for input")
 
@@ -46,7 +46,8 @@ func (c *Conn) Backlog() int {
 	if c.spent() || c.socket.broken != nil { // so that the application goes on, and finds out
 		return 0
 	}
-	return len(c.socket.unflushed)
+	c.socket.lookAtBacklog()
+	return c.socket.backlog()
 }
 
 // watch has the listener's poller report the socket's input. The poller outlives every socket.
@@ -120,7 +121,10 @@ func (c *Conn) CheckRoom(n int) error {
 }
 
 func (c *Conn) checkRoom(n int) error {
-	if c.waker != nil && len(c.socket.unflushed)+n > poll.MaxBacklog {
+	if c.waker == nil || c.socket.backlog()+n <= poll.MaxBacklog {
+		return nil
+	}
+	if c.socket.lookAtBacklog(); c.socket.backlog()+n > poll.MaxBacklog {
 		return poll.ErrBacklog
 	}
 	return nil
@@ -135,7 +139,7 @@ func (c *Conn) writeNow(p []byte) error {
 	if err := c.checkRoom(len(p)); err != nil {
 		return err
 	}
-	if len(s.unflushed) == 0 {
+	if s.backlog() == 0 {
 		p = s.writeSome(p)
 	}
 	if s.broken == nil && len(p) > 0 {

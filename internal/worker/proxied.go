@@ -111,8 +111,22 @@ func (l *Listener) SetReachesBackend(reaches *bool) {
 	}
 }
 
+// SetRoutes is the same for each of the server's routes, which has the same bit on every gateway.
+func (l *Listener) SetRoutes(reached, missed uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.routesReached != reached || l.routesMissed != missed {
+		l.routesReached, l.routesMissed = reached, missed
+		l.repeatReadyLocked()
+	}
+}
+
+func (l *Listener) readyLocked() *workerlink.Ready {
+	return &workerlink.Ready{Former: l.former, ReachesBackend: l.reaches, RoutesReached: l.routesReached, RoutesMissed: l.routesMissed}
+}
+
 func (l *Listener) repeatReadyLocked() {
-	l.sendLocked(&workerlink.Message{Body: &workerlink.Message_Ready{Ready: &workerlink.Ready{Former: l.former, ReachesBackend: l.reaches}}})
+	l.sendLocked(&workerlink.Message{Body: &workerlink.Message_Ready{Ready: l.readyLocked()}})
 }
 
 // ResetOnClose chooses between a reset and a FIN, for Close and for the death of the process. Call it again after a move.

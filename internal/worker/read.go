@@ -86,7 +86,7 @@ func (s *socket) receive() bool {
 	call := &s.reading
 	if len(s.unread) > 0 {
 		call.n = copy(call.p, s.unread)
-		s.unread = consume(s.unread, call.n)
+		s.unread, s.reread = consume(s.unread, call.n), true
 		return true
 	}
 	switch n, err := poll.Recv(s.fd, call.p); {

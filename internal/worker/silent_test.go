@@ -50,6 +50,20 @@ func TestASilentClientThatNobodyTakesIsStillClosed(t *testing.T) {
 	wantError(t, readError(tcp), io.EOF)
 }
 
+// A restored socket has received nothing by the kernel's count, and has what was read before its move put back.
+func TestAClientWhoseFirstBytesCameWithItsMoveIsNotSilent(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, relay.ListenConfig{})
+	base := s.server.(interface{ Silent() bool })
+	if !base.Silent() {
+		t.Fatal("it has sent nothing, and is not silent")
+	}
+	s.server.Unread([]byte("hello"))
+	if expect(t, s.server, []byte("hello")); base.Silent() {
+		t.Error("it is taken for silent, so a listener's Close would drop it")
+	}
+}
+
 // exitAfterClose is a worker that closes its listener when its input ends, and does not wait for Accept to fail.
 func exitAfterClose() {
 	inner, err := relay.Listen("tcp", "127.0.0.1:0")

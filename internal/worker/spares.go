@@ -27,16 +27,20 @@ func (s *spares) refill() {
 	defer s.mu.Unlock()
 	for len(s.fds) < maxSpares && !s.closed {
 		fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-		if err != nil {
+		if err == nil {
+			s.fds = append(s.fds, fd)
+		} else if !unplugged.close(capacity()) { // the application has run out too
 			return
 		}
-		s.fds = append(s.fds, fd)
 	}
 }
 
 // duplicate returns a second descriptor for fd, in the place of a spare if there is no other.
 func (s *spares) duplicate(fd int) (int, error) {
 	dup, err := workerlink.Duplicate(fd)
+	if errors.Is(err, unix.EMFILE) && unplugged.close(capacity()) {
+		dup, err = workerlink.Duplicate(fd)
+	}
 	if !errors.Is(err, unix.EMFILE) {
 		return dup, err
 	}

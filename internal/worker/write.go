@@ -120,7 +120,7 @@ func (s *socket) writeSome(p []byte) []byte {
 
 // owesOutput reports whether bytes, or a FIN, wait to be given to the kernel.
 func (s *socket) owesOutput() bool {
-	return (len(s.unflushed) > 0 || s.owesFIN()) && s.usable() && s.broken == nil
+	return (s.backlog() > 0 || s.owesFIN()) && s.usable() && s.broken == nil
 }
 
 // owesFIN is false if the stream is to end with a reset.
@@ -131,17 +131,24 @@ func (s *socket) flush() bool {
 	if !s.owesOutput() {
 		return true
 	}
-	owed := len(s.unflushed)
-	if s.unflushed = s.writeSome(s.unflushed); len(s.unflushed) < owed {
-		s.noteFlushed(owed - len(s.unflushed))
+	owed, held := s.backlog(), len(s.unflushed)
+	if s.noteDelivery(); s.spilled == 0 {
+		if s.unflushed = s.writeSome(s.unflushed); len(s.unflushed) < held {
+			s.noteFlushed(held-len(s.unflushed), 0)
+		}
+	}
+	if len(s.unflushed) > 0 && s.ownLinger != nil { // a layer's last words can wait for room
+		s.unflushed = s.spill(s.unflushed)
 	}
 	if len(s.unflushed) == 0 {
-		s.patience, s.ahead = 0, false
 		s.restoreLinger()
+	}
+	if s.backlog() == 0 {
+		s.patience, s.ahead = 0, false
 		// Input that linger has yet to see must not be answered with a FIN either.
 		s.discarded = s.discarded || owed > 0 && s.closed && !s.warned && s.hasUnread()
 	}
-	if len(s.unflushed) == 0 && s.owesFIN() {
+	if s.backlog() == 0 && s.owesFIN() {
 		_ = unix.Shutdown(s.fd, unix.SHUT_WR) // fails only if the connection has ended
 		s.finSent = true
 	}

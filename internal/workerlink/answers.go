@@ -13,7 +13,7 @@ type gathering struct {
 
 // expectAnswers is called for a batch that has come.
 func (l *Link) expectAnswers(b *Batch) {
-	if len(b.Entries) < 2 || b.Step != StepYield && b.Step != StepAdopt {
+	if len(b.Entries) < 2 || b.Step != StepYield && b.Step != StepAdopt && b.Step != StepLend {
 		return
 	}
 	l.mu.Lock()
@@ -37,7 +37,7 @@ func (l *Link) stopGathering() {
 // holds counts a batch that is being sent, and reports whether it is to wait for more answers.
 func (g *gathering) holds(b *Batch) bool {
 	owed, ok := g.owed[b.Handoff]
-	if !ok || b.Step != StepAnswer {
+	if !ok || b.Step != StepAnswer && b.Step != StepLent {
 		return false
 	}
 	if owed > len(b.Entries) {

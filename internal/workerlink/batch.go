@@ -16,17 +16,32 @@ const (
 	StepResume
 	StepRelease
 	StepSuspended // has no flat form, since its descriptors go one at a time
+
+	// These have no other form. They are for groups that were lent in place.
+	StepLend
+	StepLent
+	StepReleased
 )
+
+// Reply returns the step that answers a Lend, or a Release that is InPlace.
+func (s Step) Reply() Step {
+	if s == StepLend {
+		return StepLent
+	}
+	return StepReleased
+}
 
 // Flags hold for every entry of a [Batch].
 type Flags uint8
 
-// The first three are those of a Yield, and the last is that of a Release.
+// The first three are those of a Yield, and WithReceipt is that of a Release.
 const (
 	Unhurried Flags = 1 << iota
 	Patient
 	Overdue
 	WithReceipt
+	// InPlace lets the answers to a Yield be so. A Release that has it is of such groups, and is answered.
+	InPlace
 )
 
 // A Batch is one step of one handoff, for any number of groups. It travels as flat
@@ -43,11 +58,13 @@ type Entry struct {
 	Socket uint64
 	Legs   []Entry
 
-	HasFD    bool // in an answer: it is Yielded
-	Declined bool
-	Epoch    uint32
-	FD       int
-	Reason   string
+	HasFD     bool // in an answer: it is Yielded
+	InPlace   bool // or it is, with no descriptor
+	KeepAlive bool // and its SO_KEEPALIVE has been turned off for the move
+	Declined  bool
+	Epoch     uint32
+	FD        int
+	Reason    string
 
 	Client, Service, GroupService netip.AddrPort // a leg's are its backend and its egress
 

@@ -294,3 +294,20 @@ func BenchmarkMove(b *testing.B) {
 		})
 	}
 }
+
+func TestAGroupIsInPlaceAllOrNone(t *testing.T) {
+	cargo := &Cargo{Untouched: true}
+	for _, leg := range []Entry{{Socket: 9, InPlace: true, Cargo: cargo}, {Socket: 9, HasFD: true, Cargo: cargo}} {
+		a, b := links(t)
+		a.flat.Store(true)
+		check(t, a.SendBatch(&Batch{Step: StepAnswer, Entries: []Entry{{Socket: 1, InPlace: true, KeepAlive: true, Cargo: cargo, Legs: []Entry{leg}}}}))
+		var got Batch
+		if _, _, err := b.Next(&got); leg.HasFD {
+			if !errors.Is(err, ErrMalformed) {
+				t.Errorf("a group that is partly in place gave %v", err)
+			}
+		} else if check(t, err); !got.Entries[0].InPlace || !got.Entries[0].KeepAlive || !got.Entries[0].Legs[0].InPlace || got.Entries[0].Legs[0].KeepAlive {
+			t.Errorf("got %+v", got.Entries)
+		}
+	}
+}

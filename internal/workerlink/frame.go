@@ -36,20 +36,24 @@ const (
 	hasCargo         // this and the rest are each behind a length of 4
 	hasTicket
 	hasReason
+	inPlace // no bytes, nor has the next
+	keepAlive
 )
 
 // fits reports whether an entry of this step may have p.
 func (s Step) fits(p parts) bool {
 	within := func(must, may parts) bool { return p&must == must && p&^(must|may) == 0 }
 	switch s {
-	case StepYield, StepRelease:
+	case StepYield, StepRelease, StepLend, StepReleased:
 		return p == 0
 	case StepResume:
 		return within(0, hasEpoch)
 	case StepAdopt:
 		return within(hasFD, isLeg|hasEnds|hasService|hasCargo|hasTicket)
 	case StepAnswer:
-		return within(hasFD, isLeg|hasCargo) || within(0, hasReason)
+		return within(hasFD, isLeg|hasCargo) || within(inPlace, isLeg|hasCargo|keepAlive) || within(0, hasReason)
+	case StepLent:
+		return within(hasFD, isLeg|hasCargo) || p == hasReason
 	default:
 		return false
 	}
@@ -65,7 +69,8 @@ func (p parts) when(set bool) parts {
 func (e *Entry) parts(leg bool) parts {
 	return isLeg.when(leg) | hasFD.when(e.HasFD) | hasEpoch.when(e.Epoch != 0) |
 		hasEnds.when(e.Client.IsValid() || e.Service.IsValid()) | hasService.when(e.GroupService.IsValid()) |
-		hasCargo.when(e.Cargo != nil) | hasTicket.when(len(e.Ticket) > 0) | hasReason.when(e.Declined)
+		hasCargo.when(e.Cargo != nil) | hasTicket.when(len(e.Ticket) > 0) | hasReason.when(e.Declined) |
+		inPlace.when(e.InPlace) | keepAlive.when(e.KeepAlive)
 }
 
 var order = binary.BigEndian
@@ -181,7 +186,7 @@ func (r *frameReader) entry(step Step) (e Entry, leg bool) {
 	if !step.fits(has) || e.Socket == 0 {
 		r.fail(fmt.Errorf("step %d cannot have socket %d with parts %#x", step, e.Socket, has))
 	}
-	e.HasFD, e.Declined = has&hasFD != 0, has&hasReason != 0
+	e.HasFD, e.Declined, e.InPlace, e.KeepAlive = has&hasFD != 0, has&hasReason != 0, has&inPlace != 0, has&keepAlive != 0
 	if has&hasEpoch != 0 {
 		e.Epoch = uint32(r.number(4))
 	}

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type BackendReport_Health int32
+
+const (
+	BackendReport_UNCHECKED BackendReport_Health = 0
+	BackendReport_UP        BackendReport_Health = 1
+	BackendReport_DOWN      BackendReport_Health = 2
+	BackendReport_RETIRED   BackendReport_Health = 3
+)
+
+// Enum value maps for BackendReport_Health.
+var (
+	BackendReport_Health_name = map[int32]string{
+		0: "UNCHECKED",
+		1: "UP",
+		2: "DOWN",
+		3: "RETIRED",
+	}
+	BackendReport_Health_value = map[string]int32{
+		"UNCHECKED": 0,
+		"UP":        1,
+		"DOWN":      2,
+		"RETIRED":   3,
+	}
+)
+
+func (x BackendReport_Health) Enum() *BackendReport_Health {
+	p := new(BackendReport_Health)
+	*p = x
+	return p
+}
+
+func (x BackendReport_Health) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BackendReport_Health) Descriptor() protoreflect.EnumDescriptor {
+	return file_worker_proto_enumTypes[0].Descriptor()
+}
+
+func (BackendReport_Health) Type() protoreflect.EnumType {
+	return &file_worker_proto_enumTypes[0]
+}
+
+func (x BackendReport_Health) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BackendReport_Health.Descriptor instead.
+func (BackendReport_Health) EnumDescriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type Dialed_Refusal int32
 
 const (
@@ -56,11 +108,11 @@ func (x Dialed_Refusal) String() string {
 }
 
 func (Dialed_Refusal) Descriptor() protoreflect.EnumDescriptor {
-	return file_worker_proto_enumTypes[0].Descriptor()
+	return file_worker_proto_enumTypes[1].Descriptor()
 }
 
 func (Dialed_Refusal) Type() protoreflect.EnumType {
-	return &file_worker_proto_enumTypes[0]
+	return &file_worker_proto_enumTypes[1]
 }
 
 func (x Dialed_Refusal) Number() protoreflect.EnumNumber {
@@ -69,7 +121,7 @@ func (x Dialed_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dialed_Refusal.Descriptor instead.
 func (Dialed_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{8, 0}
+	return file_worker_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Each message is sent on a Unix stream socket behind its length, four bytes
@@ -92,6 +144,7 @@ type Message struct {
 	//	*Message_Abandoned
 	//	*Message_Dial
 	//	*Message_Check
+	//	*Message_Report
 	//	*Message_Rejected
 	//	*Message_Yield
 	//	*Message_Adopt
@@ -263,6 +316,15 @@ func (x *Message) GetCheck() *Check {
 	return nil
 }
 
+func (x *Message) GetReport() *Report {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRejected() *Rejected {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Rejected); ok {
@@ -428,6 +490,10 @@ type Message_Check struct {
 	Check *Check `protobuf:"bytes,25,opt,name=check,proto3,oneof"`
 }
 
+type Message_Report struct {
+	Report *Report `protobuf:"bytes,40,opt,name=report,proto3,oneof"`
+}
+
 type Message_Rejected struct {
 	// From the agent.
 	Rejected *Rejected `protobuf:"bytes,16,opt,name=rejected,proto3,oneof"`
@@ -503,6 +569,8 @@ func (*Message_Abandoned) isMessage_Body() {}
 func (*Message_Dial) isMessage_Body() {}
 
 func (*Message_Check) isMessage_Body() {}
+
+func (*Message_Report) isMessage_Body() {}
 
 func (*Message_Rejected) isMessage_Body() {}
 
@@ -685,6 +753,7 @@ type Vips struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"` // none means all
 	Dials         bool                   `protobuf:"varint,2,opt,name=dials,proto3" json:"dials,omitempty"`        // the agent understands Dial
+	Reports       bool                   `protobuf:"varint,3,opt,name=reports,proto3" json:"reports,omitempty"`    // and Report
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +802,142 @@ func (x *Vips) GetDials() bool {
 	return false
 }
 
+func (x *Vips) GetReports() bool {
+	if x != nil {
+		return x.Reports
+	}
+	return false
+}
+
+// Report is what a proxy has to show operators of its listener. It replaces the last on its link, and decides nothing.
+type Report struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Listen        string                 `protobuf:"bytes,1,opt,name=listen,proto3" json:"listen,omitempty"` // as its settings have it
+	Backends      []*BackendReport       `protobuf:"bytes,2,rep,name=backends,proto3" json:"backends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_worker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Report) GetListen() string {
+	if x != nil {
+		return x.Listen
+	}
+	return ""
+}
+
+func (x *Report) GetBackends() []*BackendReport {
+	if x != nil {
+		return x.Backends
+	}
+	return nil
+}
+
+type BackendReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Route         string                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`     // empty for the listener's own
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // address:port, or a name that has no address
+	Health        BackendReport_Health   `protobuf:"varint,3,opt,name=health,proto3,enum=relay.worker.BackendReport_Health" json:"health,omitempty"`
+	Backup        bool                   `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	Connections   uint32                 `protobuf:"varint,5,opt,name=connections,proto3" json:"connections,omitempty"` // that the process has to it, from any listener
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackendReport) Reset() {
+	*x = BackendReport{}
+	mi := &file_worker_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackendReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackendReport) ProtoMessage() {}
+
+func (x *BackendReport) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackendReport.ProtoReflect.Descriptor instead.
+func (*BackendReport) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackendReport) GetRoute() string {
+	if x != nil {
+		return x.Route
+	}
+	return ""
+}
+
+func (x *BackendReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *BackendReport) GetHealth() BackendReport_Health {
+	if x != nil {
+		return x.Health
+	}
+	return BackendReport_UNCHECKED
+}
+
+func (x *BackendReport) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
+}
+
+func (x *BackendReport) GetConnections() uint32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
 // Ready says that the agent knows every socket, and may send more.
 type Ready struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -745,13 +950,17 @@ type Ready struct {
 	// Whether the worker reaches any of the backends that its clients need. It is absent if the worker does not check.
 	// A worker that does must notice a change within 3 s, and repeat Ready.
 	ReachesBackend *bool `protobuf:"varint,3,opt,name=reaches_backend,json=reachesBackend,proto3,oneof" json:"reaches_backend,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a worker with several routes: a bit for each whose backends it reaches, and for each whose backends it does not.
+	// A route has the same bit on every gateway. Several may share one.
+	RoutesReached uint64 `protobuf:"fixed64,4,opt,name=routes_reached,json=routesReached,proto3" json:"routes_reached,omitempty"`
+	RoutesMissed  uint64 `protobuf:"fixed64,5,opt,name=routes_missed,json=routesMissed,proto3" json:"routes_missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_worker_proto_msgTypes[3]
+	mi := &file_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +972,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[3]
+	mi := &file_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +985,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{3}
+	return file_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ready) GetCutOffAgo() int64 {
@@ -800,6 +1009,20 @@ func (x *Ready) GetReachesBackend() bool {
 	return false
 }
 
+func (x *Ready) GetRoutesReached() uint64 {
+	if x != nil {
+		return x.RoutesReached
+	}
+	return 0
+}
+
+func (x *Ready) GetRoutesMissed() uint64 {
+	if x != nil {
+		return x.RoutesMissed
+	}
+	return 0
+}
+
 // Rejected says why the agent is about to close the link.
 type Rejected struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +1033,7 @@ type Rejected struct {
 
 func (x *Rejected) Reset() {
 	*x = Rejected{}
-	mi := &file_worker_proto_msgTypes[4]
+	mi := &file_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +1045,7 @@ func (x *Rejected) String() string {
 func (*Rejected) ProtoMessage() {}
 
 func (x *Rejected) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[4]
+	mi := &file_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1058,7 @@ func (x *Rejected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejected.ProtoReflect.Descriptor instead.
 func (*Rejected) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{4}
+	return file_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rejected) GetReason() string {
@@ -860,7 +1083,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1095,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1108,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{5}
+	return file_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Opened) GetSocket() uint64 {
@@ -947,7 +1170,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1182,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1195,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{6}
+	return file_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Leg) GetSocket() uint64 {
@@ -1023,7 +1246,7 @@ type Dial struct {
 
 func (x *Dial) Reset() {
 	*x = Dial{}
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1258,7 @@ func (x *Dial) String() string {
 func (*Dial) ProtoMessage() {}
 
 func (x *Dial) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1271,7 @@ func (x *Dial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dial.ProtoReflect.Descriptor instead.
 func (*Dial) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{7}
+	return file_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Dial) GetRequest() uint64 {
@@ -1087,7 +1310,7 @@ type Dialed struct {
 
 func (x *Dialed) Reset() {
 	*x = Dialed{}
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1322,7 @@ func (x *Dialed) String() string {
 func (*Dialed) ProtoMessage() {}
 
 func (x *Dialed) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1335,7 @@ func (x *Dialed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dialed.ProtoReflect.Descriptor instead.
 func (*Dialed) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{8}
+	return file_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Dialed) GetRequest() uint64 {
@@ -1162,7 +1385,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1397,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1410,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{9}
+	return file_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Check) GetBackends() []string {
@@ -1216,7 +1439,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1451,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1464,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checked) GetForbidden() []string {
@@ -1268,7 +1491,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1503,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1516,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{11}
+	return file_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Closed) GetSocket() uint64 {
@@ -1329,7 +1552,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1564,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1577,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{12}
+	return file_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Yield) GetHandoff() uint64 {
@@ -1426,7 +1649,7 @@ type Yielded struct {
 
 func (x *Yielded) Reset() {
 	*x = Yielded{}
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1661,7 @@ func (x *Yielded) String() string {
 func (*Yielded) ProtoMessage() {}
 
 func (x *Yielded) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1674,7 @@ func (x *Yielded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yielded.ProtoReflect.Descriptor instead.
 func (*Yielded) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{13}
+	return file_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Yielded) GetHandoff() uint64 {
@@ -1495,7 +1718,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1730,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1743,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{14}
+	return file_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Adopt) GetHandoff() uint64 {
@@ -1582,7 +1805,7 @@ type Adopted struct {
 
 func (x *Adopted) Reset() {
 	*x = Adopted{}
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1817,7 @@ func (x *Adopted) String() string {
 func (*Adopted) ProtoMessage() {}
 
 func (x *Adopted) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1830,7 @@ func (x *Adopted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopted.ProtoReflect.Descriptor instead.
 func (*Adopted) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{15}
+	return file_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Adopted) GetHandoff() uint64 {
@@ -1638,7 +1861,7 @@ type Declined struct {
 
 func (x *Declined) Reset() {
 	*x = Declined{}
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1873,7 @@ func (x *Declined) String() string {
 func (*Declined) ProtoMessage() {}
 
 func (x *Declined) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1886,7 @@ func (x *Declined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declined.ProtoReflect.Descriptor instead.
 func (*Declined) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{16}
+	return file_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Declined) GetHandoff() uint64 {
@@ -1720,7 +1943,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1955,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1968,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{17}
+	return file_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Kept) GetReason() string {
@@ -1780,7 +2003,7 @@ type Available struct {
 
 func (x *Available) Reset() {
 	*x = Available{}
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2015,7 @@ func (x *Available) String() string {
 func (*Available) ProtoMessage() {}
 
 func (x *Available) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2028,7 @@ func (x *Available) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Available.ProtoReflect.Descriptor instead.
 func (*Available) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{18}
+	return file_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Available) GetSocket() uint64 {
@@ -1828,7 +2051,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2063,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2076,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{19}
+	return file_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Abandoned) GetSocket() uint64 {
@@ -1882,7 +2105,7 @@ type Suspended struct {
 
 func (x *Suspended) Reset() {
 	*x = Suspended{}
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2117,7 @@ func (x *Suspended) String() string {
 func (*Suspended) ProtoMessage() {}
 
 func (x *Suspended) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2130,7 @@ func (x *Suspended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspended.ProtoReflect.Descriptor instead.
 func (*Suspended) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{20}
+	return file_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Suspended) GetHandoff() uint64 {
@@ -1945,7 +2168,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2180,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2193,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{21}
+	return file_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resume) GetHandoff() uint64 {
@@ -2007,7 +2230,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2242,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2255,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{22}
+	return file_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Release) GetHandoff() uint64 {
@@ -2070,7 +2293,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2305,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2318,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{23}
+	return file_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetHandoff() uint64 {
@@ -2136,7 +2359,7 @@ type Draining struct {
 
 func (x *Draining) Reset() {
 	*x = Draining{}
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2371,7 @@ func (x *Draining) String() string {
 func (*Draining) ProtoMessage() {}
 
 func (x *Draining) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2384,7 @@ func (x *Draining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draining.ProtoReflect.Descriptor instead.
 func (*Draining) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{24}
+	return file_worker_proto_rawDescGZIP(), []int{26}
 }
 
 // Evict goes only to a worker that has said pairs. A drain that may end what cannot move is waiting for
@@ -2175,7 +2398,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2410,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2423,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{25}
+	return file_worker_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Evict) GetSocket() uint64 {
@@ -2220,7 +2443,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[26]
+	mi := &file_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2455,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[26]
+	mi := &file_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2468,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{26}
+	return file_worker_proto_rawDescGZIP(), []int{28}
 }
 
 // Cargo is what travels with a connection besides the kernel's state. Only
@@ -2264,18 +2487,21 @@ type Cargo struct {
 	Patience int64 `protobuf:"varint,8,opt,name=patience,proto3" json:"patience,omitempty"`
 	// While there is unflushed, SO_LINGER may be zero, so that an exit resets the
 	// client. This is the application's own setting, in seconds, if it has one: any other zero is undone.
-	Linger        *int32 `protobuf:"varint,9,opt,name=linger,proto3,oneof" json:"linger,omitempty"`
-	Ahead         bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"`         // nobody was reading during those writes, so a later read would have waited for them
-	Failure       uint32 `protobuf:"varint,11,opt,name=failure,proto3" json:"failure,omitempty"`     // the errno that has ended the connection, which the kernel reports only once
-	Discarded     bool   `protobuf:"varint,12,opt,name=discarded,proto3" json:"discarded,omitempty"` // it is closed with input unread, so it ends with a reset once its output has been delivered
-	Warned        bool   `protobuf:"varint,13,opt,name=warned,proto3" json:"warned,omitempty"`       // it is closed, and its protocol has told the client so: input is dropped, with no reset
+	Linger    *int32 `protobuf:"varint,9,opt,name=linger,proto3,oneof" json:"linger,omitempty"`
+	Ahead     bool   `protobuf:"varint,10,opt,name=ahead,proto3" json:"ahead,omitempty"`         // nobody was reading during those writes, so a later read would have waited for them
+	Failure   uint32 `protobuf:"varint,11,opt,name=failure,proto3" json:"failure,omitempty"`     // the errno that has ended the connection, which the kernel reports only once
+	Discarded bool   `protobuf:"varint,12,opt,name=discarded,proto3" json:"discarded,omitempty"` // it is closed with input unread, so it ends with a reset once its output has been delivered
+	Warned    bool   `protobuf:"varint,13,opt,name=warned,proto3" json:"warned,omitempty"`       // it is closed, and its protocol has told the client so: input is dropped, with no reset
+	// How much of the socket's own send queue is beyond its buffer. Those bytes come before
+	// unflushed, and count as it does for patience and ahead. A worker may ignore this.
+	Spilled       uint32 `protobuf:"varint,14,opt,name=spilled,proto3" json:"spilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[27]
+	mi := &file_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2513,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[27]
+	mi := &file_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2526,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{27}
+	return file_worker_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -2394,11 +2620,19 @@ func (x *Cargo) GetWarned() bool {
 	return false
 }
 
+func (x *Cargo) GetSpilled() uint32 {
+	if x != nil {
+		return x.Spilled
+	}
+	return 0
+}
+
 var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\xdc\t\n" +
+	"\fworker.proto\x12\frelay.worker\"\x8c\n" +
+	"\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
 	"\x06opened\x18\x02 \x01(\v2\x14.relay.worker.OpenedH\x00R\x06opened\x12.\n" +
@@ -2413,7 +2647,8 @@ const file_worker_proto_rawDesc = "" +
 	" \x01(\v2\x17.relay.worker.AvailableH\x00R\tavailable\x127\n" +
 	"\tabandoned\x18\v \x01(\v2\x17.relay.worker.AbandonedH\x00R\tabandoned\x12(\n" +
 	"\x04dial\x18\x0f \x01(\v2\x12.relay.worker.DialH\x00R\x04dial\x12+\n" +
-	"\x05check\x18\x19 \x01(\v2\x13.relay.worker.CheckH\x00R\x05check\x124\n" +
+	"\x05check\x18\x19 \x01(\v2\x13.relay.worker.CheckH\x00R\x05check\x12.\n" +
+	"\x06report\x18( \x01(\v2\x14.relay.worker.ReportH\x00R\x06report\x124\n" +
 	"\brejected\x18\x10 \x01(\v2\x16.relay.worker.RejectedH\x00R\brejected\x12+\n" +
 	"\x05yield\x18\x11 \x01(\v2\x13.relay.worker.YieldH\x00R\x05yield\x12+\n" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
@@ -2443,14 +2678,31 @@ const file_worker_proto_rawDesc = "" +
 	"\x05pairs\x18\n" +
 	" \x01(\bR\x05pairs\x12%\n" +
 	"\x0ewants_receipts\x18\x0f \x01(\bR\rwantsReceipts\x12\x18\n" +
-	"\abatches\x18\x10 \x01(\bR\abatches\":\n" +
+	"\abatches\x18\x10 \x01(\bR\abatches\"T\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05dials\x18\x02 \x01(\bR\x05dials\"\x81\x01\n" +
+	"\x05dials\x18\x02 \x01(\bR\x05dials\x12\x18\n" +
+	"\areports\x18\x03 \x01(\bR\areports\"Y\n" +
+	"\x06Report\x12\x16\n" +
+	"\x06listen\x18\x01 \x01(\tR\x06listen\x127\n" +
+	"\bbackends\x18\x02 \x03(\v2\x1b.relay.worker.BackendReportR\bbackends\"\xed\x01\n" +
+	"\rBackendReport\x12\x14\n" +
+	"\x05route\x18\x01 \x01(\tR\x05route\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12:\n" +
+	"\x06health\x18\x03 \x01(\x0e2\".relay.worker.BackendReport.HealthR\x06health\x12\x16\n" +
+	"\x06backup\x18\x04 \x01(\bR\x06backup\x12 \n" +
+	"\vconnections\x18\x05 \x01(\rR\vconnections\"6\n" +
+	"\x06Health\x12\r\n" +
+	"\tUNCHECKED\x10\x00\x12\x06\n" +
+	"\x02UP\x10\x01\x12\b\n" +
+	"\x04DOWN\x10\x02\x12\v\n" +
+	"\aRETIRED\x10\x03\"\xcd\x01\n" +
 	"\x05Ready\x12\x1e\n" +
 	"\vcut_off_ago\x18\x01 \x01(\x03R\tcutOffAgo\x12\x16\n" +
 	"\x06former\x18\x02 \x01(\bR\x06former\x12,\n" +
-	"\x0freaches_backend\x18\x03 \x01(\bH\x00R\x0ereachesBackend\x88\x01\x01B\x12\n" +
+	"\x0freaches_backend\x18\x03 \x01(\bH\x00R\x0ereachesBackend\x88\x01\x01\x12%\n" +
+	"\x0eroutes_reached\x18\x04 \x01(\x06R\rroutesReached\x12#\n" +
+	"\rroutes_missed\x18\x05 \x01(\x06R\froutesMissedB\x12\n" +
 	"\x10_reaches_backend\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb4\x01\n" +
@@ -2557,7 +2809,7 @@ const file_worker_proto_rawDesc = "" +
 	"\bDraining\"\x1f\n" +
 	"\x05Evict\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\b\n" +
-	"\x06Retire\"\xf0\x02\n" +
+	"\x06Retire\"\x8a\x03\n" +
 	"\x05Cargo\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1c\n" +
@@ -2572,7 +2824,8 @@ const file_worker_proto_rawDesc = "" +
 	" \x01(\bR\x05ahead\x12\x18\n" +
 	"\afailure\x18\v \x01(\rR\afailure\x12\x1c\n" +
 	"\tdiscarded\x18\f \x01(\bR\tdiscarded\x12\x16\n" +
-	"\x06warned\x18\r \x01(\bR\x06warnedB\t\n" +
+	"\x06warned\x18\r \x01(\bR\x06warned\x12\x18\n" +
+	"\aspilled\x18\x0e \x01(\rR\aspilledB\t\n" +
 	"\a_lingerB0Z.github.com/tidewater/relay/internal/workerlinkb\x06proto3"
 
 var (
@@ -2587,77 +2840,83 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_worker_proto_goTypes = []any{
-	(Dialed_Refusal)(0), // 0: relay.worker.Dialed.Refusal
-	(*Message)(nil),     // 1: relay.worker.Message
-	(*Hello)(nil),       // 2: relay.worker.Hello
-	(*Vips)(nil),        // 3: relay.worker.Vips
-	(*Ready)(nil),       // 4: relay.worker.Ready
-	(*Rejected)(nil),    // 5: relay.worker.Rejected
-	(*Opened)(nil),      // 6: relay.worker.Opened
-	(*Leg)(nil),         // 7: relay.worker.Leg
-	(*Dial)(nil),        // 8: relay.worker.Dial
-	(*Dialed)(nil),      // 9: relay.worker.Dialed
-	(*Check)(nil),       // 10: relay.worker.Check
-	(*Checked)(nil),     // 11: relay.worker.Checked
-	(*Closed)(nil),      // 12: relay.worker.Closed
-	(*Yield)(nil),       // 13: relay.worker.Yield
-	(*Yielded)(nil),     // 14: relay.worker.Yielded
-	(*Adopt)(nil),       // 15: relay.worker.Adopt
-	(*Adopted)(nil),     // 16: relay.worker.Adopted
-	(*Declined)(nil),    // 17: relay.worker.Declined
-	(*Kept)(nil),        // 18: relay.worker.Kept
-	(*Available)(nil),   // 19: relay.worker.Available
-	(*Abandoned)(nil),   // 20: relay.worker.Abandoned
-	(*Suspended)(nil),   // 21: relay.worker.Suspended
-	(*Resume)(nil),      // 22: relay.worker.Resume
-	(*Release)(nil),     // 23: relay.worker.Release
-	(*Receipt)(nil),     // 24: relay.worker.Receipt
-	(*Draining)(nil),    // 25: relay.worker.Draining
-	(*Evict)(nil),       // 26: relay.worker.Evict
-	(*Retire)(nil),      // 27: relay.worker.Retire
-	(*Cargo)(nil),       // 28: relay.worker.Cargo
+	(BackendReport_Health)(0), // 0: relay.worker.BackendReport.Health
+	(Dialed_Refusal)(0),       // 1: relay.worker.Dialed.Refusal
+	(*Message)(nil),           // 2: relay.worker.Message
+	(*Hello)(nil),             // 3: relay.worker.Hello
+	(*Vips)(nil),              // 4: relay.worker.Vips
+	(*Report)(nil),            // 5: relay.worker.Report
+	(*BackendReport)(nil),     // 6: relay.worker.BackendReport
+	(*Ready)(nil),             // 7: relay.worker.Ready
+	(*Rejected)(nil),          // 8: relay.worker.Rejected
+	(*Opened)(nil),            // 9: relay.worker.Opened
+	(*Leg)(nil),               // 10: relay.worker.Leg
+	(*Dial)(nil),              // 11: relay.worker.Dial
+	(*Dialed)(nil),            // 12: relay.worker.Dialed
+	(*Check)(nil),             // 13: relay.worker.Check
+	(*Checked)(nil),           // 14: relay.worker.Checked
+	(*Closed)(nil),            // 15: relay.worker.Closed
+	(*Yield)(nil),             // 16: relay.worker.Yield
+	(*Yielded)(nil),           // 17: relay.worker.Yielded
+	(*Adopt)(nil),             // 18: relay.worker.Adopt
+	(*Adopted)(nil),           // 19: relay.worker.Adopted
+	(*Declined)(nil),          // 20: relay.worker.Declined
+	(*Kept)(nil),              // 21: relay.worker.Kept
+	(*Available)(nil),         // 22: relay.worker.Available
+	(*Abandoned)(nil),         // 23: relay.worker.Abandoned
+	(*Suspended)(nil),         // 24: relay.worker.Suspended
+	(*Resume)(nil),            // 25: relay.worker.Resume
+	(*Release)(nil),           // 26: relay.worker.Release
+	(*Receipt)(nil),           // 27: relay.worker.Receipt
+	(*Draining)(nil),          // 28: relay.worker.Draining
+	(*Evict)(nil),             // 29: relay.worker.Evict
+	(*Retire)(nil),            // 30: relay.worker.Retire
+	(*Cargo)(nil),             // 31: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
-	2,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
-	6,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
-	12, // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
-	21, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
-	4,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
-	14, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
-	16, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
-	17, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	27, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
-	19, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
-	20, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
-	8,  // 11: relay.worker.Message.dial:type_name -> relay.worker.Dial
-	10, // 12: relay.worker.Message.check:type_name -> relay.worker.Check
-	5,  // 13: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
-	13, // 14: relay.worker.Message.yield:type_name -> relay.worker.Yield
-	15, // 15: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
-	22, // 16: relay.worker.Message.resume:type_name -> relay.worker.Resume
-	23, // 17: relay.worker.Message.release:type_name -> relay.worker.Release
-	25, // 18: relay.worker.Message.draining:type_name -> relay.worker.Draining
-	3,  // 19: relay.worker.Message.vips:type_name -> relay.worker.Vips
-	9,  // 20: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
-	11, // 21: relay.worker.Message.checked:type_name -> relay.worker.Checked
-	26, // 22: relay.worker.Message.evict:type_name -> relay.worker.Evict
-	24, // 23: relay.worker.Message.receipt:type_name -> relay.worker.Receipt
-	7,  // 24: relay.worker.Message.leg:type_name -> relay.worker.Leg
-	7,  // 25: relay.worker.Opened.legs:type_name -> relay.worker.Leg
-	28, // 26: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
-	7,  // 27: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
-	0,  // 28: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
-	28, // 29: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	28, // 30: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	18, // 31: relay.worker.Declined.kept:type_name -> relay.worker.Kept
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
+	9,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
+	15, // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
+	24, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
+	7,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
+	17, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
+	19, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
+	20, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
+	30, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	22, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
+	23, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
+	11, // 11: relay.worker.Message.dial:type_name -> relay.worker.Dial
+	13, // 12: relay.worker.Message.check:type_name -> relay.worker.Check
+	5,  // 13: relay.worker.Message.report:type_name -> relay.worker.Report
+	8,  // 14: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
+	16, // 15: relay.worker.Message.yield:type_name -> relay.worker.Yield
+	18, // 16: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
+	25, // 17: relay.worker.Message.resume:type_name -> relay.worker.Resume
+	26, // 18: relay.worker.Message.release:type_name -> relay.worker.Release
+	28, // 19: relay.worker.Message.draining:type_name -> relay.worker.Draining
+	4,  // 20: relay.worker.Message.vips:type_name -> relay.worker.Vips
+	12, // 21: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
+	14, // 22: relay.worker.Message.checked:type_name -> relay.worker.Checked
+	29, // 23: relay.worker.Message.evict:type_name -> relay.worker.Evict
+	27, // 24: relay.worker.Message.receipt:type_name -> relay.worker.Receipt
+	10, // 25: relay.worker.Message.leg:type_name -> relay.worker.Leg
+	6,  // 26: relay.worker.Report.backends:type_name -> relay.worker.BackendReport
+	0,  // 27: relay.worker.BackendReport.health:type_name -> relay.worker.BackendReport.Health
+	10, // 28: relay.worker.Opened.legs:type_name -> relay.worker.Leg
+	31, // 29: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
+	10, // 30: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
+	1,  // 31: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
+	31, // 32: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	31, // 33: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	21, // 34: relay.worker.Declined.kept:type_name -> relay.worker.Kept
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -2679,6 +2938,7 @@ func file_worker_proto_init() {
 		(*Message_Abandoned)(nil),
 		(*Message_Dial)(nil),
 		(*Message_Check)(nil),
+		(*Message_Report)(nil),
 		(*Message_Rejected)(nil),
 		(*Message_Yield)(nil),
 		(*Message_Adopt)(nil),
@@ -2692,16 +2952,16 @@ func file_worker_proto_init() {
 		(*Message_Receipt)(nil),
 		(*Message_Leg)(nil),
 	}
-	file_worker_proto_msgTypes[3].OneofWrappers = []any{}
-	file_worker_proto_msgTypes[10].OneofWrappers = []any{}
-	file_worker_proto_msgTypes[27].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[5].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[12].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   28,
+			NumEnums:      2,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,3 +30,6 @@ But it only moved the fault. A socket that has seen a full segment learns nothin
 
 What is left is to carry the size in the snapshot, and forge exactly that. It would still put bytes that no client sent into a receive queue, and take the socket out of repair mode, in a freeze.
 A slip there corrupts a stream, and this bug loses nothing.
+
+**Still open (K24c).** Over 80 ms, twelve clients with `SO_RCVBUF` at 2,048 and no timestamps each got 108 to 110 kB in 12 s, and 27 to 29 kB if they moved. With timestamps a move cost nothing. That was `4c1246d1`, and the build with births was as slow.
+`ss` showed a window of 730, a segment size of 730, and nothing in flight. The likely cause, which has not been confirmed, is that a repaired socket's header length counts timestamps that were never agreed. Linux adds those 12 bytes back after it has bounded a segment by half the largest window.

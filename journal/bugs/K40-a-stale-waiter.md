@@ -24,6 +24,6 @@ By reading, the packet was a copy from gw1's own successor.
 
 **Tests.** `waiters_test.go` of the datapath, and `TestADeathIsNotHeldAgainstTheNextIncarnationsClients`.
 
-**Cost.** Where two gateways that may have a bucket's connections fail together, its clients are reset when they next send, and not at the death.
+**Cost.** Where two gateways that may have a bucket's connections fail together, its clients are reset when they next send, and not at the death. [That now takes three](F3s-two-holders.md).
 
 **Left, by reading.** A gateway that only its clients hear may close a connection and then die. That client still gets a reset, which it discards.

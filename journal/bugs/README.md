@@ -60,6 +60,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [F3g: a drained survivor reset nobody](F3g-only-drained-survivors.md)
 - [F3m: nobody told a gateway that died while it was missing](F3m-dead-while-missing.md)
 - [F3r: the resets of a very large gateway](F3r-resets-of-a-very-large-gateway.md)
+- [F3s: a client missed its reset when two dead gateways might have had it](F3s-two-holders.md)
+- [F3t: resets come late when two fronts go off in turn](F3t-two-fronts-in-turn.md)
 - [G1: a proxy that stopped cut transfers, gave up ends (V9), and was killed by its unit (V4)](G1-a-stop-that-owes-something.md)
 - [G3: deadlines counted the proxy's pause, and ended uploads that were moving (V20)](G3-deadlines-and-a-pause.md)
 - [G4: a stop hung up on publish calls](G4-a-stop-cuts-publish-calls.md)
@@ -102,6 +104,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [H4: a gateway with no worker kept its new clients](H4-a-gateway-with-no-worker.md)
 - [H5: a front took another's name](H5-two-fronts-one-name.md)
 - [H6: a restart with a wrong setting took the gate down](H6-a-wrong-setting.md)
+- [H7c: a master's claim of the VIPs waited for RTNL](H7c-a-claim-that-waited.md)
 - [H7: under keepalived, a host that was cut from its peers took the VIP](H7-cut-host-takes-the-vip.md)
 - [H8: a target that failed before its vote froze a follow-up's clients](H8-a-follow-up-before-its-vote.md)
 - [H9: the store hung without a majority](H9-store-hangs.md)
@@ -126,6 +129,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [H26: a worker with no descriptor left could not be drained](H26-spare-descriptors.md)
 - [H27: a second loss of the store left its restore hanging](H27-a-second-loss.md)
 - [H28: on Linux 6.1, a replay could drop held packets](H28-a-replay-overflows-the-backlog.md)
+- [H29b: an offer that never fits](H29b-an-offer-that-never-fits.md)
 - [H29: an agent with few descriptors refused every handoff](H29-the-agents-own-descriptors.md)
 - [H30: a dead gateway's client lost its tries to a roll](H30-a-lost-try.md)
 - [H31: a successor went on giving buckets back to a dead gateway](H31-owed-to-the-dead.md)
@@ -154,6 +158,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K19d: a repeated SYN-ACK after two failovers (open)](K19d-a-repeat-after-two-failovers.md)
 - [K19f: a stale handshake moved, and its client was prompted](K19f-a-stale-handshake.md)
 - [K19g: an exit blamed a client for a cut](K19g-an-exit-blamed-a-client-for-a-cut.md)
+- [K19h and T33: two fresh schedules](K19h-T33-two-fresh-schedules.md)
+- [K19i: an earlier connection's TIME_WAIT ended a handshake that its client had answered](K19i-a-time-wait-ended-an-answered-handshake.md)
 - [K19: a drain ends a handshake that a fault has delayed](K19-a-delayed-handshake.md)
 - [K20: a crashed worker's socket fails a drain](K20-a-crashed-workers-socket.md)
 - [K21: a reset two minutes after both FINs](K21-a-reset-after-both-fins.md)
@@ -167,6 +173,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K42: requests were evicted with time to spare](K42-evicted-with-time-to-spare.md)
 - [K43: a drain of several exited 0 while one host had clients again](K43-drained-and-draining-again.md)
 - [K50b, K52c: deaths that two fixes made late](K50b-K52c-late-deaths.md)
+- [K50c: a store's leader that wakes ends leases early](K50c-a-leader-that-wakes.md)
 - [K50: a gateway's grace period ran while a front heard it](K50-grace-used-up-while-heard.md)
 - [K51: a gateway's grace period ran while it was known to live](K51-grace-used-up-while-present.md)
 - [K52b, K52d: a client's proof needed the successor's agent](K52b-a-gate-speaks-for-itself.md)
@@ -174,6 +181,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K53: nobody watched over a gateway that had only stragglers](K53-stragglers-as-witnesses.md)
 - [K60: a handshake moved to where nobody could finish it](K60-a-handshake-that-nobody-could-finish.md)
 - [K61: a drain exits 0 though its target lacks an open port's server](K61-an-open-port-with-no-server.md)
+- [K62: an unheard source dropped a bucket's last claim](K62-the-last-claim.md)
 - [L1: a move threw away a departed client's last messages](L1-unread-input.md)
 - [L2: a power loss of the log took confirmed publications](L2-log-power-loss.md)
 - [L3c: an outside NATS loses confirmed messages after three faults](L3c-a-nats-member-on-an-old-disk.md)
@@ -301,6 +309,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [V11: messages after a close frame were acknowledged and dropped](V11-after-the-close-frame.md)
 - [V12: a client that never stopped reading was reset](V12-a-steady-reader.md)
 - [V13b: an orderly exit lost what a move had taken from a `Write`](V13b-an-orderly-exit-lost-a-write.md)
+- [V13b: the kernel keeps the backlog](V13b-the-kernel-keeps-the-backlog.md)
+- [V13b: what a crash loses beyond `net.Listen`](V13b-what-a-crash-loses-beyond-net-listen.md)
 - [V13: after a move, `Shutdown` returned with responses unsent](V13-shutdown-forgot-a-backlog.md)
 - [V14: a reboot that cannot drain](V14-a-reboot-that-cannot-drain.md)
 - [V15: a roll refilled a host that was about to reboot](V15-a-host-that-is-about-to-reboot.md)
@@ -316,7 +326,9 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [V28: a proxy that could not exit refused every WebSocket](V28-a-new-log-and-a-message-owed.md)
 - [V29: deaths that waited without end](V29-deaths-that-wait.md)
 - [V31, V57, F3e, open: nodes that act on what they last knew](V31-V57-F3e-what-a-node-cannot-know.md)
+- [V32c: a ping of the hosts on a front's link was tried, and taken out](V32c-a-host-on-the-link-is-asked.md)
 - [V32b: a front's drain ignored the routes to the egress addresses](V32-a-fronts-other-routes.md)
+- [V32: every router must be seen to use another front](V32-every-router-must-be-seen.md)
 - [V34: a drain overlooked a worker that had no beacon](V34-a-worker-with-no-beacon.md)
 - [V35: three false answers of a drain](V35-three-false-answers-of-a-drain.md)
 - [V36: a drain cut streams and pipelined requests, and exited 0](V36-a-drain-cut-http-clients.md)
@@ -326,7 +338,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [V41: after a wipe, a stopped roll failed for good](V41-a-stopped-roll-and-a-wipe.md)
 - [V44: one service could use up the agent's memory or descriptors](V44-one-users-share.md)
 - [V45: a forged SYN kept the real client out](V45-a-forged-syn.md)
-- [V47: the hash key is for ever, and the tunnel is not signed (open)](V47-the-key-and-the-tunnel.md)
+- [V47: the hash key was for ever, and the tunnel was not signed](V47-the-key-and-the-tunnel.md)
 - [V48: a broadcast frame reached a front's UDP services at a VIP](V48-a-broadcast-frame.md)
 - [V49: workers' units allowed core files](V49-core-files.md)
 - [V52: a backup was believed if the daemons were stopped](V52-a-backup-under-stopped-daemons.md)
@@ -419,17 +431,23 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [X45: one connection that could not move kept a drained host from rebooting](X45-a-worker-holds-a-reboot.md)
 - [X46: a killed edge ended plain streams cleanly](X46-a-killed-edge-sent-fins.md)
 - [X47: a client of HTTP/1.0 could not reach a backend over TLS](X47-alpn-for-http-10.md)
+- [Y1: a guard that was bound late refilled a drained node](Y1-a-late-guard-refilled-a-drained-node.md)
+- [Y2: one Service's port stopped the changes of every Service](Y2-one-services-port-stopped-every-service.md)
+- [Y4: the pods that a shutdown refused held up every rollout](Y4-refused-pods-held-up-rollouts.md)
+- [A guest ran a breakpoint that was gone](a-breakpoint-that-was-gone.md)
 - [A burst made a drain hurry](a-burst-rushed-the-drain.md)
 - [A cut from the log made fast readers slow](a-cut-made-fast-readers-slow.md)
 - [Two plain uses of the proxy that unreleased fixes had broken](a-dismissed-probe-and-a-dropped-keep-alive.md)
 - [A large drain swamped the message router](a-drain-swamps-the-router.md)
 - [What a failed drain says, and when](a-failed-drain.md)
+- [A drain's limit outlived that drain](a-limit-outlived-its-drain.md)
 - [A test moved clients to a proxy that was not yet serving](a-move-to-a-proxy-that-was-not-yet-serving.md)
 - [A worker's pause could count against a handshake](a-pause-between-two-looks.md)
 - [A pause of Tidewater's worker used up the time to log in](a-pause-used-up-the-time-to-log-in.md)
 - [A pong's timeout broke a slow client's connection](a-pong-broke-a-slow-client.md)
 - [A removal revoked a node that was serving](a-removal-revoked-a-serving-node.md)
 - [The simulation's agent did not notice a retired gate](a-retired-gate-in-the-simulation.md)
+- [A slow crowd took all of TCP's memory](a-slow-crowd-took-tcps-memory.md)
 - [A step of the log's clock could double a retry](a-step-of-the-clock-expired-ids.md)
 - [A storm of side copies](a-storm-of-side-copies.md)
 - [A worker's reason had no bound](a-workers-reason-had-no-bound.md)
@@ -459,11 +477,15 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A drain spent its notice before it knew that it would need it](notice-spent-before-it-was-needed.md)
 - [An agent with no descriptor left could publish nothing](no-descriptor-for-the-memo.md)
 - [A parked handler's `Ready` was called without cause during a move](parked-needless-ready.md)
+- [A drain asked only its proven targets, though they had failed](proven-targets-that-fail-together.md)
 - [A tuple is reserved for the handshake that is waited for](reserved-tuples.md)
 - [A reset after both FINs, with no move](reset-after-late-data.md)
 - [A test saw a moving connection on two gateways](served-twice-in-a-test.md)
 - [A 3 s outage that cost 13 s](slow-restarts.md)
+- [Tests took each other's ports](tests-that-shared-ports.md)
 - [The gate outgrew the verifier of Linux 6.1](the-gate-outgrew-the-oldest-verifier.md)
 - [The adoption guide's proxy turned a reset into a FIN](the-guides-proxy-hid-a-reset.md)
+- [Three gaps in the edge's routes and revocation](three-gaps-in-the-edges-routes.md)
 - [Tidewater's worker exited with its clients](tidewater-exited-with-its-clients.md)
 - [A drain ended TLS handshakes and did not count them](tls-handshakes-went-uncounted.md)
+- [Chaos with a lossy WAN broke `one-sender`, and the checker was wrong twice](two-answers-and-a-narrowed-path.md)

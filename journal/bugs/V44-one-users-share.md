@@ -14,8 +14,8 @@ We had thought that an honest service could meet any useful bound. But it holds 
 
 **Cost.** A few atomic additions for each message. Two users together can still take every descriptor.
 
-**Open.** That is V44b, and `TestTwoUsersLeaveTheAgentSomeDescriptors` is expected to fail.
-V44c is older: a user's old and new workers share its 512 links, so a replacement may get none. `TestAServiceThatHasAllItsLinksCanBeReplaced` is expected to fail.
+**Left open then, and fixed below.** That was V44b, whose test is now `TestUsersTogetherLeaveTheAgentItsOwnDescriptors`.
+V44c was older: a user's old and new workers shared its 512 links, so a replacement might get none. Its test is now `TestAServiceWithHundredsOfListenersCanBeReplaced`.
 
 ## V44b and V44c: several users, and many links
 

@@ -16,7 +16,17 @@
 
 A global `take_reset` was refused by that verifier.
 
-**What is left.** The count depends on the settings, and not always upwards with more of them. The probe now has egress addresses of both families, but we did not see it fail on the broken gate.
-A test that holds the count on 6.1 under a budget would warn sooner. A quarter of the limit is free.
+**Why the check missed it.** It loaded only the doctor's settings, whose VIPs and keys are zero, and the count depends on the settings. With four sets, the gate that we took for 742,000 needed from 464,000 to **906,000**.
+The check now loads all four, and fails above 300,000.
+
+**The cure.** The paths through `take_arrival` multiplied: each way of screening a packet by each route by each way of delivering it. As three global functions that share a pointer, they add up instead.
+
+| gate_ingress on 6.1 | one VIP | two, and egress | sixteen | the doctor's |
+|---|--:|--:|--:|--:|
+| before | 464,000 | 906,000 | 697,000 | 758,000 |
+| in three steps, with the tunnel's tag as well | 83,000 | 92,000 | 111,000 | 107,000 |
+
+Making only `deliver` global overflowed the stack, at 560 bytes. What 6.1 refuses in such a function is a map's key or value in memory that it was passed, hence `ON_STACK`.
+Putting that macro in the helpers that both directions share took `gate_egress` from 88,000 to 367,000, so it is at the callers.
 
 **The same run** found a mutation that the simulation no longer catches since one planner deals: a second mark taken for the first. `TestASecondMarkIsWaitedOutAfresh` now catches it.

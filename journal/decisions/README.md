@@ -18,10 +18,13 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A slow worker](a-slow-worker.md)
 - [A smaller gate](a-smaller-gate.md)
 - [A state is built once](a-state-is-built-once.md)
+- [A store for thousands of gateways](a-store-for-thousands.md)
 - [A stream could be admitted before the vote](a-stream-is-admitted-before-the-vote.md)
+- [A tunnel that the kernel can merge, and its tag](a-tunnel-that-merges.md)
 - [Balancing](balancing.md)
 - [Batches on the worker link](batches-on-the-worker-link.md)
 - [The bench's workload](bench-workload.md)
+- [Birth: the kernel makes the target's socket](birth.md)
 - [Buckets and tables for a million](buckets-for-a-million.md)
 - [A gateway has buckets only while it can serve every port](buckets-only-while-it-can-serve.md)
 - [Crash points, chaos and planted bugs](chaos.md)
@@ -38,8 +41,12 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The datapath: replaying in order, and what a packet costs](datapath.md)
 - [Deadlines and eviction](deadlines.md)
 - [relay-edge: a pair that holds nothing](edge.md)
+- [relay-edge: one line for a connection, wherever it ends](edge-access-log.md)
 - [relay-edge: choosing backends, and knowing that they work](edge-backends.md)
+- [relay-edge: reading HTTP without losing the power to move](edge-http.md)
 - [relay-edge: limits that a move does not disturb](edge-limits.md)
+- [relay-edge: its backends in `relay status`](edge-status.md)
+- [relay-edge: client certificates, routes by SNI, and small records](edge-tls.md)
 - [Egress addresses](egress-addresses.md)
 - [Failing static](fail-static.md)
 - [Three gaps in failing static](fail-static-gaps.md)
@@ -55,6 +62,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A harder bench](harder-bench.md)
 - [What an heir may assume](heirs.md)
 - [Hold versus drop](hold-versus-drop.md)
+- [Kubernetes: a finalizer holds `kubectl drain`](kubernetes.md)
 - [The lab's machines and fabric](lab-fabric.md)
 - [Lanes, and a drain that uses its notice](lanes-and-notice.md)
 - [Late SYN-ACKs](late-syn-acks.md)
@@ -84,6 +92,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A proxy that keeps nothing upstream](proxy.md)
 - [The proxy at scale](proxy-at-scale.md)
 - [Raising a fleet's versions](raising-versions.md)
+- [Reading a quiet socket in place, and closing it later](reading-a-quiet-socket-in-place.md)
 - [A move earns its speed by receipts](receipts.md)
 - [Dump and restore: what goes where](repair.md)
 - [Repair in the agent, or in the worker](repair-in-worker.md)
@@ -105,6 +114,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A handoff's messages go on streams](streams.md)
 - [Chaos, made strict again](stricter-chaos.md)
 - [Testing that Relay fails static](testing-fail-static.md)
+- [The application's share of a move](the-applications-share-of-a-move.md)
 - [The middle of a handoff: flat snapshots, one event, and a pool](the-middle-of-a-handoff.md)
 - [How many handoffs run at once](the-window.md)
 - [How a Tidewater subscriber resumes](tidewater-resume.md)

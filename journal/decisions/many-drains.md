@@ -49,3 +49,26 @@ It now keeps to the ring, without the targets that have failed it. These are the
 
 The same run does as well, but would keep a drain at targets that are broken. **With 40% of probes unanswered it still misses 1.1,** as in the run in which the store's leader died. A source could hold back the shares of the silent, but it has a deadline.
 `TestDrainsThatTargetsHaveFailedStillFillTheFleetEvenly` runs the drain's own code: 1.29 before, and 1.04 now.
+
+## When few targets answer
+
+`BenchmarkWarningASixth` has real agents drain a sixth of a fleet in one process, on four cores. With 128 gateways the fullest survivor had 1.02 times the mean of buckets. With 256, which overload those cores, it had 1.90.
+We printed each round. Some sources had heard from only 1 to 5 of their 48 targets within the second of grace, and gave those everything. The model's worst case, of 40% unanswered, was far too kind.
+
+A source that hears from under three quarters of its targets now gives them only their part, and asks again in the next round. It does so three times at most, and not if its work and 2 s would outlast its deadline.
+So a full gateway on 15 s notice still fills whoever answers.
+Our first rule left out a source that had heard from nobody, and so asks 16 at random. That gave 1.83 and 1.02. With it, three runs gave 1.03, 1.05 and 1.05, and took 8 to 15 s. A second run of the old code gave 1.44, and those two took 11 s. 500 gateways were not run.
+
+## Two seconds of planning
+
+With 84 of 500 real gateways warned, at 6ddb613d, each drain planned for 1.7 to 2.1 s, where one of 12 takes 0.2 s. These parts are read from the CPU that each process used in each 0.2 s, so they are rough:
+
+| | s | since |
+|---|--:|---|
+| the command reads the members | 0.2 | |
+| the store takes 84 modes, and tells 500 agents of each | 0.35 | [the door gathers that burst](a-store-for-thousands.md) |
+| the wait until no new drain has been seen for 0.5 s | 0.9 | the gap falls with the work, to 0.2 s from 10,000 connections on |
+| 48 probes, each with new TLS connections | 0.3 | they are made during the wait, and stand unless another host is warned |
+| the store takes the intents | 0.3 | |
+
+The wait is for a small drain, which would be over before the next warning. A long one sends little anywhere in 0.3 s. The gain, which should be about 0.5 s, was not measured on machines.

@@ -75,4 +75,4 @@ The floor is the 1.25 s to miss a gateway, the 1.45 s for its proof to run out, 
 
 ## Left
 
-Every agent still hears of every gateway, and pins the members at each failure. In the run of 256, boots included, following and saving the members was 31% of all CPU, and the planners 6%. So a roll's bytes still grow with the square of the fleet, and 2,000 gateways were not tried.
+Every agent still hears of every gateway, and pins the members at each failure. In the run of 256, boots included, following and saving the members was 31% of all CPU, and the planners 6%. So a roll's bytes still grow with the square of the fleet, and 2,000 gateways were not tried. [They have been since](a-store-for-thousands.md).

@@ -12,6 +12,7 @@ These are runs of past builds. [The documents](../../docs/measurements.md) have 
 - [The figures that were published with 0.2.0](figures-up-to-0.2.0.md)
 - [500 gateways on separate machines](five-hundred-on-separate-machines.md)
 - [The speed of each interface](interfaces.md)
+- [Peek, birth and late closes, on 32 cores](peek-and-birth-on-32-cores.md)
 - [Rolling 500 gateways on one machine](scale.md)
 - [Simulating 30 million connections](scale-simulation.md)
 - [A fleet on separate machines](separate-machines.md)
@@ -23,3 +24,5 @@ These are runs of past builds. [The documents](../../docs/measurements.md) have 
 - [The speed targets, after cheaper serving and cheaper moves](targets-3.md)
 - [What receipts and lending cost a drain](what-receipts-and-lending-cost.md)
 - [What the later fixes cost a drain](what-the-later-fixes-cost.md)
+- [Where the time goes, at full size](where-the-time-goes.md)
+- [Why a million do not move, and what a dense drain waits for](why-a-million-do-not-move.md)

@@ -97,7 +97,8 @@ One run of `1d4926a3`. Every client of the dead was told.
 
     relay lab edges
 
-One run of `1d4926a3`, with 0.2 s stolen. [Its page](../../docs/lab/edges.md) has the method.
+One run of `1d4926a3`, with 0.2 s stolen. **Its CPU figures and rates flatter Relay.** HAProxy ran behind the gate and paid for it, the front was left out, and the links passed whole batches.
+Counted truly, that release's edge took 1.3 times HAProxy's CPU for a message, and 2.6 times for a download. [The later figures](../decisions/a-tunnel-that-merges.md#what-each-step-gained) replace these.
 
 | | relay-edge | HAProxy | aim |
 |---|---:|---:|---|

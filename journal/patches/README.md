@@ -22,12 +22,16 @@ These designs were built and not kept. Each applies to the commit of its time, a
 - [V16-lending-when-hung.patch](V16-lending-when-hung.patch)
 - [V19-again-after-a-reset.patch](V19-again-after-a-reset.patch)
 - [X34-lending-anyway.patch](X34-lending-anyway.patch)
+- [an-agent-that-seldom-collects.patch](an-agent-that-seldom-collects.patch)
 - [five-hundred-cheaper-scan.patch](five-hundred-cheaper-scan.patch)
 - [five-hundred-giving-way.patch](five-hundred-giving-way.patch)
 - [forwarded-headers.patch](forwarded-headers.patch)
 - [open-port-iterator.patch](open-port-iterator.patch)
+- [sampling-a-drain.patch](sampling-a-drain.patch)
 - [serving-gathered-sends.patch](serving-gathered-sends.patch)
 - [serving-threads.patch](serving-threads.patch)
 - [smaller-handoffs.patch](smaller-handoffs.patch)
 - [smaller-handoffs-settings.patch](smaller-handoffs-settings.patch)
 - [stop-spreading.patch](stop-spreading.patch)
+- [twelve-lanes-at-the-least.patch](twelve-lanes-at-the-least.patch)
+- [writers-give-way-sooner.patch](writers-give-way-sooner.patch)

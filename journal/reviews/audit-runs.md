@@ -4,7 +4,7 @@ The promises' ids are those of [the audit](../../lab/audit/README.md).
 
 ## Findings
 
-The [latest run](promise-check-11.md) is in the journal, with [the likely cause](../bugs/U4-the-audit-starved-itself.md) of findings 12, 25 and 31. No run has found a wrong byte, a lost message or, but for the SYN-ACKs of findings 24 and 29, a stale sender.
+The latest run is [that for 0.3.0](#the-run-for-030). The journal also has [the eleventh check](promise-check-11.md), and [the likely cause](../bugs/U4-the-audit-starved-itself.md) of findings 12, 25 and 31. No run has found a wrong byte, a lost message or, but for the SYN-ACKs of findings 24 and 29, a stale sender.
 
 | | promise | what happened | status |
 |---|---|---|---|
@@ -46,6 +46,40 @@ The audit was wrong too, and was changed in these ways. No limit was.
 - A client that has backed off for a grace period has one try left in its 40 s, and the WAN sometimes lost that or its reset. The WAN then stopped losing packets when the clients finished, which has been [undone](restored-tests.md).
 - Three new scripts set faults so close that TCP's backoff ran on from one to the next, or so far apart that a grace period ended between them.
 - F4 blamed a quiet connection's reset on the wrong dead gateway, and P2 charged a move back to a later command.
+
+## The run for 0.3.0
+
+All 121 rounds ran with the seed 137625049, drawn at random, by a model that wrote none of Relay. They had 7 cores of a busy host, with 3 to 5 labs at once, which was too many.
+107 ran at 69b023df. The other 14, all timed, and every repeat ran at 2d7a7586 with the two restated checks below. **At the first try 96 passed, 22 failed, and 3 were `BUSY`.**
+No run showed a wrong byte, a lost message, a stale or second sender, or a wrong "can be powered off". Three `user-*` rounds were first stopped and begun again, since the copy that they ran from lacked `examples/python`.
+
+Each of the 25 was repeated with the same seed and fewer labs beside it. A repeat does not cancel a failure, so the causes are given.
+
+| rounds | first try | cause | repeated |
+|---|---|---|---|
+| `flood-holds-back` | Q9, C1: no end in 60 s | **Relay's: S16b.** See below | **failed each time:** twice over 60 s beside two or three labs, and 32.3 s alone |
+| `old-clients`, `prying` | P2: four clients moved with no command | The judge. Each was in its TLS handshake when a `move` exited 0, and that move counted `handshakes` | passed |
+| `bursts` | C5: `--within 6s` failed; P4: one client broke | It was in its handshake, and the drain gave it up at its limit and counted it, as is now promised. The command took 10 s more to exit than the agent took, which is starvation | passed |
+| `proxy-agents`, `-outages`, `-backend`, `-log-crashes` | P4: 493 clients closed with 1011; one C1 | The audit's backend makes one publish call at a time, and fell up to 47 s behind. The proxy waits 30 s for an answer, and a graceful stop of that backend took up to 32 s | passed |
+| `proxy-patching` | P5: 618 ms for the moved, 1,148 for the rest | Nearly all in one burst, with no command moving anything. That it was the same queue is inferred | **2.8 s** beside a flood; 17 ms alone |
+| `front-drains-bgp`, `-vrrp` | P5: 286 and 222 ms | All but a few were due in bursts, one of them the same second as `proxy-patching`'s | 38 and 20 ms |
+| `whole-hosts-bgp` | P5: 542 ms | In bursts, beside a flood | 125 ms |
+| `target-dies`, `whole-hosts-vrrp`, `fleet-roll` | `BUSY` | The controls had 0.35 to 2.3 s | 93, 76 and 27 ms |
+| `hostile`, `long-freeze`, `no-daemons` | F6, F7: waits of 2 to 5 s | Nearly all in the same 4 s in three labs, as five labs began together, and in `long-freeze` before any fault. One of them ran on into its freeze. Three later waits that were read are unexplained, but in two the client seems not to have sent | passed |
+| `edge-return`, `stale-front`, `strangers`, `firewall-reloads`, `worker-crashes` | F2, F6, F7: waits of 2 to 4 s | Probably the host. The audit's own timer was 0.3 to 2 s late where it was measured | passed |
+| `flood-forgets-limited` | Q8, C1: no end in 60 s | S16b, with three floods at once | passed |
+| `crashed-writers` | W5: one of 200 was reset with no byte | **Not proved.** Probably its starved worker had yet to read it when it was stopped, 5 s after the clients began | passed |
+
+**The flood.** Alone, every client had moved after 3.6 s and the last bucket after 8.4 s. The other 24 s went on 106,000 stragglers, of which 9 s came after the 15 s that `--evict` gives a handshake.
+Beside other labs, the source's threads waited about four times as long as they ran, and its buckets had not all left after 33 s. A profile showed no one cause: 14% of the agent's time was in noting handshakes, 13% in listing sockets, and 8% in the sweep.
+**It is no regression:** 0.2.0 took 32.6 s alone on the same cores, in one run, with its last bucket gone after 8.0 s. Neither Relay nor the round was changed.
+
+**Two checks were restated** ([judge_handshakes.go](../../lab/audit/judge_handshakes.go)). Each excuses more than before, and only what the documents allow. A second reader found that they match the promises.
+
+- **P2.** A move that counts N unfinished handshakes explains one late change of sender each, for N clients that had dialled by its end and got nothing before its start. In a trial with 150 halting clients, moves counted 11, and P2 held.
+- **P4.** A drain with `--within` or `--deadline` may end as many TLS or WebSocket handshakes as it counts, and no sooner than promises.md says. Only the judge's own tests have used that so far.
+
+The reader's slack: P2 takes any client with no byte yet for unfinished, and P4 takes every client for a straggler, which allows 1.5 s sooner.
 
 ## The run at e46d860
 

@@ -48,8 +48,8 @@ type (
 		Worker        int `json:"worker_pid"`
 	}
 	outcome struct {
-		Moved, Remaining, Aborted, Evicted int
-		Seconds                            float64
+		Moved, Remaining, Aborted, Evicted, Handshakes int
+		Seconds                                        float64
 	}
 )
 
@@ -129,13 +129,18 @@ func (r *round) operate(source, line string) (result, outcome) {
 	var o outcome
 	_ = json.Unmarshal(res.stdout, &o)
 	r.allowMoves(source, res, o)
+	if res.exit == 0 && !strings.HasPrefix(line, "drain") { // a drain counts those that it gave up
+		for range o.Handshakes {
+			r.add(&r.record.unbegun, span{source, res.from, res.to})
+		}
+	}
 	return res, o
 }
 
 func (r *round) allowMoves(source string, res result, o outcome) {
 	may := span{source, res.from, res.to}
 	if res.exit != 0 || o.Remaining > 0 {
-		may.to += 30 * time.Second // the agent may carry on, and stragglers follow later
+		may.to += followsWithin // the agent may carry on, and stragglers follow later
 	}
 	r.add(&r.record.moves, may)
 }

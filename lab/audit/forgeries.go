@@ -142,7 +142,15 @@ func forgedTunnels(r *round) {
 			}
 		}
 	}
-	// The router can use any address. With a member's it must succeed, or the rest would prove nothing.
+	// These have no tag. So one that gets as far as the check of that has passed every other.
+	untagged := func() (n int) {
+		states, _ := r.status()
+		for _, g := range gateways[:3] {
+			n += states[g].Counters["drop_bad_tag"]
+		}
+		return n
+	}
+	// The router can use any address. With a member's it must get that far, or the rest would prove nothing.
 	answeredFrom := func(name string) int {
 		var packets [][]byte
 		datagrams(func(to netip.Addr, payload []byte) {
@@ -169,14 +177,27 @@ func forgedTunnels(r *round) {
 			r.expect("Q6", n == 0, "%d SYNs were answered that a user of %s had tunnelled", n, name)
 		}
 	}
-	r.expect("audit", answeredFrom("gw4") > 0, "no SYN was answered that came in a tunnel from a member's address")
+	port++
+	r.inject(client.Netns, forge(client.Addrs[0], r.lab.VIP4, &layers.TCP{SrcPort: layers.TCPPort(port), DstPort: echoPort, SYN: true, Seq: 1, Window: 65535}))
+	time.Sleep(sec)
+	r.expect("audit", answers() > 0, "an honest SYN got no answer")
+	r.expect("Q6", answeredFrom("gw4") == 0, "SYNs were answered that came from a member's address with no tag")
+	r.persist("audit", "count the packets that had no tag", func() bool { return untagged() == 90 })
+	stoppedSooner := func(who string, try func()) {
+		before := untagged()
+		try()
+		time.Sleep(sec)
+		r.expect("Q6", untagged() <= before, "only the tag stopped %s", who)
+	}
 	r.steadily(func() {
-		r.patch(func() { tryUsers("client1", "store1", "front1", "gw2") })
-		tryUsers("gw1") // which has just booted
+		r.patch(func() { stoppedSooner("a user", func() { tryUsers("client1", "store1", "front1", "gw2") }) })
+		stoppedSooner("a user of a host that has just booted", func() { tryUsers("gw1") })
+		before := untagged()
 		r.fault("kill-agent gw2 & kill-agent front1")
 		r.on("gw2", "nft", "flush ruleset")
 		tryUsers("gw2", "front1")
 		r.fault("restart-agent gw2 & restart-agent front1")
+		r.expect("Q6", untagged() <= before, "only the tag stopped a user of a host with no daemon")
 	})
 	r.expect("D1", r.powerOff("gw4", ""), "drain gw4 failed in a healthy fleet")
 	r.must("D7", "drain front3")
@@ -184,8 +205,10 @@ func forgedTunnels(r *round) {
 	for _, name := range []string{"gw4", "front3"} {
 		r.persist("C17", "remove "+name, func() bool { return r.relay("remove "+name).exit == 0 })
 		time.Sleep(5 * sec)
-		n := answeredFrom(name)
-		r.expect("Q6", n == 0, "%d SYNs were answered that came from the address of %s, 5 s after its removal", n, name)
+		stoppedSooner("the address of "+name+", after its removal", func() {
+			n := answeredFrom(name)
+			r.expect("Q6", n == 0, "%d SYNs were answered that came from the address of %s, 5 s after its removal", n, name)
+		})
 	}
 	r.patch(func() {})
 }

@@ -103,6 +103,19 @@ func (s *sample) hang(gateway string, from, to instant) {
 	s.moves, s.unfit = nil, []span{{gateway, from, to}}
 }
 
+// leaveHandshakes ends the only move before the echo client's first sender has finished with it.
+func (s *sample) leaveHandshakes(n int, move span) {
+	s.moves, s.unbegun = []span{move}, slices.Repeat([]span{move}, n)
+}
+
+// giveUp adds a client whose TLS handshake on gw1 ends late in a drain of 15 s, which counts one.
+func (s *sample) giveUp() *conn {
+	c := &conn{port: tlsPort, local: netip.AddrPortFrom(s.echo.local.Addr(), uint16(10+len(s.conns))), ended: 3 * sec, err: syscall.ECONNRESET}
+	s.conns, s.segments[c.local] = append(s.conns, c), []segment{{at: sec, gateway: "gw1"}}
+	s.givenUp = []givenUp{{[]string{"gw1"}, 15 * sec, -11 * sec, 4 * sec}}
+	return c
+}
+
 func (s *sample) takeBack(absentFrom instant) {
 	s.moves, s.absences = nil, []span{{"gw2", absentFrom, 2 * sec}}
 }
@@ -136,6 +149,33 @@ func TestJudges(t *testing.T) {
 		{"there and back, by two commands", "", (*sample).comeBack},
 		{"the same, by one", "P2", func(s *sample) { s.comeBack(); s.moves = s.moves[:1] }},
 		{"a move that nobody asked for", "P2", func(s *sample) { s.moves = nil }},
+		{"a handshake that follows its bucket after the move", "", func(s *sample) { s.leaveHandshakes(1, span{"gw1", 0, sec / 2}) }},
+		{"the same, uncounted", "P2", func(s *sample) { s.leaveHandshakes(0, span{"gw1", 0, sec / 2}) }},
+		{"the same, after another gateway's move", "P2", func(s *sample) { s.leaveHandshakes(1, span{"gw3", 0, sec / 2}) }},
+		{"the same, for a client that came later", "P2", func(s *sample) { s.leaveHandshakes(1, span{"gw1", -2 * sec, -sec}) }},
+		{"the same, for a client that had been answered", "P2", func(s *sample) {
+			s.leaveHandshakes(1, span{"gw1", sec / 4, sec / 2})
+			s.echo.got.marks[0].at, s.echo.sent.marks[0].at = 0, 0
+			s.echo.sent.add(3*sec, []byte("d"))
+			s.echo.got.add(3*sec, []byte("d"))
+		}},
+		{"the same, much later", "P2", func(s *sample) {
+			s.leaveHandshakes(1, span{"gw1", -time.Minute, -40 * sec})
+			s.echo.dialed = -time.Minute
+		}},
+		{"the same, for more than it counted", "P2", func(s *sample) {
+			s.leaveHandshakes(1, span{"gw1", 0, sec / 2})
+			s.segments[s.subscriber.local] = []segment{{at: sec, gateway: "gw1"}, {at: 2 * sec, gateway: "gw3"}}
+		}},
+		{"the same, with two senders", "P2", func(s *sample) { s.alternate("gw1", "gw2"); s.leaveHandshakes(3, span{"", 0, sec / 2}) }},
+		{"a handshake that a drain gives up at its limit", "", func(s *sample) { s.giveUp() }},
+		{"the same, uncounted", "P4", func(s *sample) { s.giveUp(); s.givenUp = nil }},
+		{"the same, for more than it counted", "P4", func(s *sample) { s.giveUp(); s.giveUp() }},
+		{"the same, too soon", "P4", func(s *sample) { s.giveUp(); s.givenUp[0].from = -5 * sec }},
+		{"the same, on another gateway", "P4", func(s *sample) { s.giveUp(); s.givenUp[0].hosts = []string{"gw2"} }},
+		{"the same, after the drain", "P4", func(s *sample) { s.giveUp(); s.givenUp[0].to = 0 }},
+		{"the same, with no TLS", "P4", func(s *sample) { s.giveUp().port = tcpPort }},
+		{"the same, once it had finished", "P4", func(s *sample) { s.giveUp().sent.add(sec, []byte("LOG")) }},
 		{"a loan by a gateway whose workers hang", "", func(s *sample) { s.hang("gw1", -9*sec, forever) }},
 		{"the same, too soon", "P2", func(s *sample) { s.hang("gw1", 0, forever) }},
 		{"the same, by another gateway", "P2", func(s *sample) { s.hang("gw3", -9*sec, forever) }},

@@ -153,7 +153,7 @@ func (r *round) crowdGuests(n int) {
 // guestSockets returns the two ends of each open connection that the guests of gw1 have.
 func (r *round) guestSockets() map[string]bool {
 	all := map[string]bool{}
-	for line := range strings.Lines(r.on("gw1", "ss", "-Htn", "state", "established", fmt.Sprintf("sport >= :%d and sport < :%d", guestPort, guestPort+100))) {
+	for line := range strings.Lines(r.ss("gw1", "-Htn", "state", "established", fmt.Sprintf("sport >= :%d and sport < :%d", guestPort, guestPort+100))) {
 		all[strings.Join(strings.Fields(line)[2:], " ")] = true
 	}
 	return all

@@ -99,7 +99,7 @@ func options(r *round) {
 	}
 	look := func(gateway string) map[netip.AddrPort]string {
 		all := map[netip.AddrPort]string{}
-		for line := range strings.Lines(r.on(gateway, "ss", "-HOtnio", "state", "established", "sport >= :7000 and sport <= :7003")) {
+		for line := range strings.Lines(r.ss(gateway, "-HOtnio", "state", "established", "sport >= :7000 and sport <= :7003")) {
 			c, err := netip.ParseAddrPort(strings.Fields(line)[3])
 			r.check(err)
 			line = strings.Replace(line, "wscale:0,0", "", 1) // repair mode has no other way to say that neither end scales

@@ -22,6 +22,7 @@ type record struct {
 	legs     []leg                        // what relay-edge's backend was sent
 	segments map[netip.AddrPort][]segment // by the client's end, which is never reused, or by the egress end of a leg
 	moves    []span                       // commands that may move connections; no gateway means from any
+	unbegun  []span                       // such a command, once for each handshake that it said it had left unfinished
 	empty    []span                       // from a drain's exit 0 until the undrain
 	losses   []span                       // faults that may cost a gateway its connections
 	spared   map[span]sockets             // what each loss may not cost, though it was near
@@ -30,6 +31,7 @@ type record struct {
 	notices  []notice                     // losses whose clients must be told in time
 	together [][]span                     // drains of several gateways by one command
 	evicting []eviction                   // drains that may end what cannot move
+	givenUp  []givenUp                    // handshakes that drains ended at their limits
 	excepted sockets                      // on a paused worker, so their stall is not judged
 	hiccups  []delay                      // how late the audit's own timer was
 	control  span                         // no handoff and no fault

@@ -9,9 +9,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tidewater/relay/server/lab/judge/survey"
 )
 
 var socketLine = regexp.MustCompile(`(?m)^(?:\S+ +){4}(\S+) .*\bino:(\d+)`)
+
+// ss lists a gateway's sockets, but for those whose connections have left it.
+func (r *round) ss(gateway string, args ...string) string {
+	return survey.WithoutUnplugged(r.on(gateway, append([]string{"ss"}, args...)...))
+}
 
 // sockets asks a gateway's kernel which worker holds each client's connection. It does without "ss -p",
 // which reads every descriptor on the machine. That can take seconds, while a worker is stopped and a drain goes on.
@@ -22,7 +29,7 @@ func (r *round) sockets(gateway string) sockets {
 	holders, err := holdersIn("/run/netns/"+netns, "echo", "tidewater", "relay-proxy", "relay-edge")
 	r.check(err)
 	held := sockets{}
-	for _, m := range socketLine.FindAllStringSubmatch(string(out), -1) {
+	for _, m := range socketLine.FindAllStringSubmatch(survey.WithoutUnplugged(string(out)), -1) {
 		client, err := netip.ParseAddrPort(m[1])
 		r.check(err)
 		if pid := holders["socket:["+m[2]+"]"]; pid != 0 {

@@ -70,6 +70,11 @@ func (r *round) rebalance() {
 
 func (r *round) drain(gateway, flags string) result {
 	res, o := r.operate(gateway, "drain "+gateway+" "+flags)
+	if _, rest, limited := strings.Cut(flags, "--within "); limited {
+		limit, err := time.ParseDuration(strings.Fields(rest)[0])
+		r.check(err)
+		r.countGivenUp(limit, res, o, gateway)
+	}
 	if res.exit == 0 {
 		r.expect("D1", o.Remaining == 0, "drain %s exited 0 with %d remaining", gateway, o.Remaining)
 		r.mu.Lock()

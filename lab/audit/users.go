@@ -28,7 +28,7 @@ func userTakesAPort(r *round) {
 func hostileUser(manner string) func(*round) {
 	return func(r *round) {
 		var victims []string
-		for line := range strings.Lines(r.on("gw2", "ss", "-Htn", "state", "established", "sport", "=", ":7000")) {
+		for line := range strings.Lines(r.ss("gw2", "-Htn", "state", "established", "sport", "=", ":7000")) {
 			fields := strings.Fields(line)
 			if c, err := netip.ParseAddrPort(fields[len(fields)-1]); err == nil && c.Addr().Unmap().Is4() {
 				victims = append(victims, netip.AddrPortFrom(c.Addr().Unmap(), c.Port()).String())

@@ -18,6 +18,7 @@ func (r *round) warn(deadline time.Duration, what string, hosts ...string) (resu
 	_ = json.Unmarshal(res.stdout, &o) // run has judged the JSON
 	r.expect("N1", took <= deadline, "drain %s --deadline %v began at %v, and took %v", what, deadline, res.from, took)
 	r.expect("D1", res.exit != 0 || o.Remaining == 0, "drain %s exited 0 with %d remaining", what, o.Remaining)
+	r.countGivenUp(deadline, res, o, hosts...)
 	for _, g := range onlyGateways(hosts) {
 		if res.exit == 0 {
 			r.add(&r.record.empty, span{g, res.to, forever})
@@ -125,7 +126,7 @@ func evictions(r *round) {
 	}
 	evict := func(gateway string) {
 		e := eviction{rate: 20, stuck: sockets{}}
-		for line := range strings.Lines(r.on(gateway, "ss", "-Htn", "state", "established", fmt.Sprintf("sport >= :%d and sport < :%d", guestPort, guestPort+3))) {
+		for line := range strings.Lines(r.ss(gateway, "-Htn", "state", "established", fmt.Sprintf("sport >= :%d and sport < :%d", guestPort, guestPort+3))) {
 			client := netip.MustParseAddrPort(strings.Fields(line)[3])
 			e.stuck[netip.AddrPortFrom(client.Addr().Unmap(), client.Port())] = elsewhere
 		}

@@ -11,6 +11,9 @@ import (
 	"github.com/tidewater/relay/server/lab/load/client"
 )
 
+// ordinaryPorts is how many connections a client node can make to one port before the kernel's search for a free one grows slow.
+const ordinaryPorts = 400000
+
 func (r *run) startLab(ctx context.Context) (err error) {
 	r.say("starting lab %s: %d gateways of %d workers, %d fronts", r.fleet.Name, r.Fleet.Gateways, r.Fleet.Workers, r.Fleet.Fronts)
 	if err := r.fleet.Up(ctx, r.Fleet); err != nil {
@@ -21,6 +24,11 @@ func (r *run) startLab(ctx context.Context) (err error) {
 	}
 	clients := r.lab.Role("client")
 	r.audience, r.newsroom = clients[0], clients[1]
+	if r.Connections > ordinaryPorts {
+		if out, err := r.fleet.Exec(r.audience.Name, "sysctl", "net.ipv4.ip_local_port_range=1024 65535").CombinedOutput(); err != nil {
+			return fmt.Errorf("giving the clients more ports: %w: %s", err, out)
+		}
+	}
 	// The publishers stay beside the fleet. Over a long path, whatever held one of
 	// them up would stand in the stall of all its subscribers.
 	return r.fleet.SetPath(ctx, r.audience.Name, r.Path)

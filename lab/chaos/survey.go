@@ -107,7 +107,7 @@ func (r *run) heldBy(gateway string, pid int) (survey.Sockets, error) {
 		return nil, fmt.Errorf("list the sockets of %s: %w", gateway, err)
 	}
 	sockets := survey.Sockets{}
-	for line := range strings.Lines(string(out)) {
+	for line := range strings.Lines(survey.WithoutUnplugged(string(out))) {
 		if strings.Contains(line, fmt.Sprintf("pid=%d,", pid)) {
 			const localColumn, peerColumn = 3, 4
 			columns := strings.Fields(line)

@@ -8,6 +8,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 	"github.com/tidewater/relay/server/lab/machine"
 )
 
@@ -37,6 +38,7 @@ var RouterSysctls = map[string]string{
 type Router struct {
 	machine.Machine
 	Flat bool // all nodes but the clients are on one subnet
+	GRO  bool // the fleet's nodes get packets of a wire's size, and merge them
 }
 
 // StopForwarding is for a router that is about to be halted. A WAN emulator's
@@ -77,6 +79,8 @@ func (r Router) Configure() error {
 	})
 }
 
+func (r Router) merges(p Port) bool { return r.GRO && p.Zone != Clients && p.Zone != Services }
+
 // Plug connects a freshly booted node, which also gets local on its loopback link.
 func (r Router) Plug(p Port, node machine.Machine, local ...netip.Addr) error {
 	netns, err := node.Netns()
@@ -91,6 +95,11 @@ func (r Router) Plug(p Port, node machine.Machine, local ...netip.Addr) error {
 		link, err := netlink.LinkByName(NodeLink)
 		if err != nil {
 			return err
+		}
+		if r.merges(p) {
+			if err := nic.EnableGRO(NodeLink); err != nil {
+				return fmt.Errorf("switch GRO on: %w", err)
+			}
 		}
 		index := link.Attrs().Index
 		if r.onSubnet(p) {
@@ -115,6 +124,11 @@ func (r Router) addLink(p Port, node netlink.NsFd) error {
 	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = NodeLink, p.mac(), node
 	if err := netlink.LinkAdd(veth); err != nil {
 		return fmt.Errorf("add a veth pair for %s: %w", p.Name, err)
+	}
+	if r.merges(p) {
+		if err := nic.DisableTSO(p.Name); err != nil {
+			return fmt.Errorf("switch TSO off toward %s: %w", p.Name, err)
+		}
 	}
 	if r.onSubnet(p) {
 		return errors.Join(r.attachCutter(p.index()), attachMarker(p.index()), raise(p.index()))

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 )
 
 // SharedDir is where a guest finds the files in [Guest.Shared].
@@ -30,6 +31,8 @@ type Guest struct {
 	requests io.Writer
 	statuses chan string // closed when QEMU has exited
 	exit     error       // how it did
+	debug    *os.File    // the link to QEMU's debugger
+	stale    atomic.Int32
 }
 
 // Shared is a directory that both the host and the guest may write to.
@@ -44,30 +47,34 @@ func (g *Guest) Boot(ctx context.Context, k Kernel) error {
 	if err := errors.Join(g.makeDisk(ctx), k.writeInitrd(ctx, g.initrd())); err != nil {
 		return err
 	}
-	earlier := g.staleBreakpoints()
-	err := g.powerOn(ctx, k)
-	if errors.Is(err, ErrOff) && g.staleBreakpoints() > earlier {
-		return g.powerOn(ctx, k)
-	}
-	return err
-}
-
-func (g *Guest) powerOn(ctx context.Context, k Kernel) error {
 	if err := g.start(g.command(k)); err != nil {
 		return err
 	}
-	if _, err := g.awaitStatus(ctx); err != nil {
+	status, err := g.awaitStatus(ctx)
+	if err == nil && g.Favoured {
+		err = g.addProcessor(ctx, status)
+	}
+	if err != nil {
 		g.PowerOff()
 		return fmt.Errorf("boot Linux %s: %w\n%s", k.Release, err, g.Console())
 	}
 	return nil
 }
 
-// staleBreakpoints counts the panics that are the emulator's fault. A booting kernel patches its own
-// code by way of int3, and with a thread for each processor QEMU can run one that is gone.
-func (g *Guest) staleBreakpoints() int {
-	text, _ := os.ReadFile(g.console()) // there is none before the first boot
-	return strings.Count(string(text), "int3: ")
+// addProcessor lets initrd/init go on, which has said where the kernel handles breakpoints.
+func (g *Guest) addProcessor(ctx context.Context, symbol string) error {
+	var handler uint64
+	if _, err := fmt.Sscanf(symbol, "%x", &handler); err != nil {
+		return fmt.Errorf("read the symbol %q: %w", symbol, err)
+	}
+	if err := g.watchBreakpoints(g.debug, handler); err != nil {
+		return err
+	}
+	if _, err := io.WriteString(g.requests, "\n"); err != nil {
+		return ErrOff
+	}
+	_, err := g.awaitStatus(ctx)
+	return err
 }
 
 func (g *Guest) makeDisk(ctx context.Context) error {

@@ -18,7 +18,12 @@ import (
 const (
 	connsPerProcess = 4000
 	busyPerProcess  = 100
+	// QuietPerProcess is as many quiet subscribers as a process's descriptors allow.
+	QuietPerProcess = 16000
 )
+
+// Wave is how many subscribers connect together. With more processes dialling at once, some would wait past their patience.
+const Wave = 128000
 
 // A Host is a place to run clients.
 type Host struct {
@@ -66,6 +71,18 @@ func (g *Generator) PIDs() []int {
 
 // Subscribe connects n more subscribers, and tells where they landed.
 func (g *Generator) Subscribe(ctx context.Context, n int) (client.Census, error) {
+	var parts []client.Census
+	for ; n > 0; n -= Wave {
+		part, err := g.subscribeTogether(ctx, min(n, Wave))
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+	}
+	return sum(parts, nil)
+}
+
+func (g *Generator) subscribeTogether(ctx context.Context, n int) (client.Census, error) {
 	batches := map[*process]client.Batch{}
 	var filling []*process
 	role := history.Subscriber
@@ -77,7 +94,7 @@ func (g *Generator) Subscribe(ctx context.Context, n int) (client.Census, error)
 		if err != nil {
 			return nil, err
 		}
-		count := min(n, connsPerProcess-p.conns)
+		count := min(n, g.perProcess()-p.conns)
 		batches[p] = g.newBatch(role, count)
 		filling = append(filling, p)
 		p.conns += count
@@ -87,7 +104,7 @@ func (g *Generator) Subscribe(ctx context.Context, n int) (client.Census, error)
 }
 
 func (g *Generator) processWithRoom(ctx context.Context) (*process, error) {
-	if n := len(g.subscribers); n > 0 && g.subscribers[n-1].conns < connsPerProcess {
+	if n := len(g.subscribers); n > 0 && g.subscribers[n-1].conns < g.perProcess() {
 		return g.subscribers[n-1], nil
 	}
 	p, err := g.spawn(ctx, g.nextHost())
@@ -95,6 +112,13 @@ func (g *Generator) processWithRoom(ctx context.Context) (*process, error) {
 		g.subscribers = append(g.subscribers, p)
 	}
 	return p, err
+}
+
+func (g *Generator) perProcess() int {
+	if g.config.Workload.Quiet > 0 {
+		return QuietPerProcess
+	}
+	return connsPerProcess
 }
 
 func (g *Generator) nextHost() Host { return g.audience[len(g.processes)%len(g.audience)] }

@@ -96,7 +96,7 @@ func unixTime(text string) time.Time {
 	return time.UnixMilli(int64(seconds * 1000))
 }
 
-// endpoint returns zero for what is no address, such as a listener's peer.
+// endpoint returns zero for what is no address, such as a listener's peer, or the local end of a socket that has moved away.
 func endpoint(text string) netip.AddrPort {
 	a, _ := netip.ParseAddrPort(text)
 	return netip.AddrPortFrom(a.Addr().Unmap(), a.Port())

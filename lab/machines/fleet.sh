@@ -11,7 +11,7 @@ members() { awk -v role="^($1)" '$1 ~ role { printf "%s=198.18.%d.%d\n", $1, NR 
 addrs() { members "$1" | cut -d= -f2; }
 addr() { addrs "$1\$"; }
 addr6() { echo "2001:db8:1::$(number "$1")"; }
-sources() { for i in 1 2 3 4; do echo "198.19.$(rank "$1").$i" "2001:db8:2:$(rank "$1")::$i"; done; }
+sources() { local n; n=$(rank "$1"); for i in $(seq "${FLEET_SOURCES:-4}"); do echo "198.19.$n.$i" "2001:db8:2:$n::$i"; done; }
 
 # identify finds this machine's nodes in the list, by its own addresses. If there are several,
 # and $FLEET_NODE does not choose, it runs the script for all of them at once, and exits.

@@ -13,6 +13,7 @@ import (
 const listed = `off gw1 100.000
 LISTEN 0 65535 *:7001 *:*
 ESTAB 0 0 [::ffff:203.0.113.1]:7001 [::ffff:198.19.1.1]:40000
+ESTAB 0 0 [::ffff:203.0.113.1]%if2147483647:7001 [::ffff:198.19.1.1]:40002
 back gw1 120.000
 `
 
@@ -31,6 +32,7 @@ func TestOnlyAPowerLossThatTookItExcusesALostConnection(t *testing.T) {
 		"it was refused during a boot":    {func(c *history.Record) { c.Local, c.NeverConnected = other, true }, true},
 		"it was refused after the boot":   {func(c *history.Record) { c.Local, c.NeverConnected, c.Ended = other, true, at(121) }, false},
 		"it was not listed":               {func(c *history.Record) { c.Local = other }, false},
+		"it had moved away":               {func(c *history.Record) { c.Local = netip.AddrPortFrom(other.Addr(), 40002) }, false},
 		"it was to another port":          {func(c *history.Record) { c.Protocol = "tls" }, false},
 		"it ended before":                 {func(c *history.Record) { c.Ended = at(99) }, false},
 		"it used the tuple later":         {func(c *history.Record) { c.Began = at(101) }, false},

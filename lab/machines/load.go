@@ -29,9 +29,10 @@ type Load struct {
 	Backbone    netip.Addr // has the auth service, and a Tidewater server for the publishers alone
 	Connections int
 	Busy        int
-	Churn       float64   // visitors a second
-	Start       time.Time // of the traffic; the same on every machine
-	For         time.Duration
+	Churn       float64 // visitors a second
+	// Start is asked, once all have connected, when the traffic starts. That is the same on every machine.
+	Start func() time.Time
+	For   time.Duration
 }
 
 // Run connects the clients, and runs the traffic until its time is up or stop is closed.
@@ -42,13 +43,15 @@ func (l Load) Run(ctx context.Context, process func() *exec.Cmd, stop <-chan str
 	}
 	l.Workload.FirstTopic = l.Share * l.Workload.Topics
 	l.PingGap = time.Millisecond
+	if l.Workload.Quiet > 0 { // the last PINGs come only a little faster than the traffic's, and no client sends a keepalive
+		l.PingGap, l.Rejoin = l.Workload.Quiet*2/3/load.QuietPerProcess, false
+	}
 	g := load.New(l.Config, load.Host{Command: process, Sources: l.Sources})
 	defer g.Close()
-	if err := l.connect(ctx, g, process); err != nil {
+	if err := l.connect(ctx, g, process, progress); err != nil {
 		return seen, err
 	}
-	fmt.Fprintf(progress, "Connected, %v before the start.\n", time.Until(l.Start).Round(time.Second))
-	if err := l.begin(ctx, g, progress); err != nil {
+	if err := l.begin(ctx, g, l.Start(), progress); err != nil {
 		return seen, err
 	}
 	seen.Origin, seen.Round = time.Now().Add(-g.Now()), l.Workload.Round
@@ -64,13 +67,20 @@ func (l Load) Run(ctx context.Context, process func() *exec.Cmd, stop <-chan str
 	return seen, err
 }
 
-func (l Load) connect(ctx context.Context, g *load.Generator, process func() *exec.Cmd) error {
+func (l Load) connect(ctx context.Context, g *load.Generator, process func() *exec.Cmd, progress io.Writer) error {
 	g.NumberFrom(l.Share * clientsPerShare)
-	if _, err := g.Subscribe(ctx, l.Connections); err != nil {
-		return err
+	began := time.Now()
+	for done := 0; done < l.Connections; done += load.Wave {
+		if _, err := g.Subscribe(ctx, min(load.Wave, l.Connections-done)); err != nil {
+			return err
+		}
+		fmt.Fprintf(progress, "Connected %d in %v.\n", min(done+load.Wave, l.Connections), time.Since(began).Round(time.Second))
 	}
 	if err := g.AddBusy(ctx, l.Busy); err != nil {
 		return err
+	}
+	if l.Workload.Quiet > 0 {
+		return nil
 	}
 	// No fault reaches the publishers' server, so a gap in a feed is the fault of the subscriber's gateway.
 	newsroom := load.Host{Command: process, Sources: []netip.Addr{netip.IPv4Unspecified()}, Server: l.Backbone}
@@ -80,14 +90,16 @@ func (l Load) connect(ctx context.Context, g *load.Generator, process func() *ex
 	return g.Churn(ctx, l.Churn)
 }
 
-func (l Load) begin(ctx context.Context, g *load.Generator, progress io.Writer) error {
-	time.Sleep(time.Until(l.Start.Add(-censusLead)))
-	census, err := g.PingAll(ctx)
-	if err != nil {
-		return err
+func (l Load) begin(ctx context.Context, g *load.Generator, start time.Time, progress io.Writer) error {
+	if l.Workload.Quiet == 0 { // those are too many to ask in time, and are where they logged in
+		time.Sleep(time.Until(start.Add(-censusLead)))
+		census, err := g.PingAll(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(progress, "Connections:", census)
 	}
-	fmt.Fprintln(progress, "Connections:", census)
-	wait := time.Until(l.Start.Add(-time.Second)) // the generator gives its processes that much notice
+	wait := time.Until(start.Add(-time.Second)) // the generator gives its processes that much notice
 	if wait < 0 {
 		return fmt.Errorf("the clients were ready %v too late for the start", -wait)
 	}

@@ -40,7 +40,8 @@ plug_in() {
 	fi
 	# A kernel learns 1,024 neighbours for all its namespaces together, and each question would go to every node.
 	if [ -n "$(cut -d' ' -f2 "$FLEET/machines" | sort | uniq -d)" ]; then
-		awk '{ printf "neigh replace 198.18.%d.%d lladdr 02:00:00:00:%02x:%02x dev eth0\n", NR / 256, NR % 256, NR / 256, NR % 256 }' "$FLEET/machines" | ip -n "$NETNS" -batch -
+		awk '{ at = sprintf("lladdr 02:00:00:00:%02x:%02x dev eth0", NR / 256, NR % 256)
+			printf "neigh replace 198.18.%d.%d %s\nneigh replace 2001:db8:1::%d %s\n", NR / 256, NR % 256, at, NR, at }' "$FLEET/machines" | ip -n "$NETNS" -batch -
 	fi
 }
 
@@ -64,6 +65,7 @@ tune() {
 }
 
 bird_conf() {
+	[ -n "$(names router)" ] || return 0
 	case $ROLE in
 	front) front_conf ;;
 	router) router_conf ;;
@@ -115,11 +117,25 @@ host_conf() {
 route() {
 	local router
 	router=$(names router | head -1)
-	if [ "$ROLE" = router ]; then
+	if [ -z "$router" ]; then
+		direct_routes | ip -n "$NETNS" -batch -
+	elif [ "$ROLE" = router ]; then
 		ip -n "$NETNS" -4 route add blackhole default
 		ip -n "$NETNS" -6 route add blackhole default
 	else
 		ip -n "$NETNS" route add default via "$(addr "$router")"
 		ip -n "$NETNS" route add default via "$(addr6 "$router")"
+	fi
+}
+
+# direct_routes stand in for routers where there are none: client N sends by front N, and is answered directly.
+direct_routes() {
+	local front
+	if [ "$ROLE" = client ]; then
+		front=$(names front | sed -n "$((($(rank "$NAME") - 1) % $(names front | wc -l) + 1))p")
+		printf 'route add default via %s\n' "$(addr "$front")" "$(addr6 "$front")"
+	else
+		printf 'route add default via %s\n' "$(addr backbone)" "$(addr6 backbone)" | grep -vx "route add default via \($ADDR\|$(addr6 "$NAME")\)" || true
+		awk '$1 ~ /^client/ { n++; printf "route add 198.19.%d.0/24 via 198.18.%d.%d\nroute add 2001:db8:2:%d::/64 via 2001:db8:1::%d\n", n, NR / 256, NR % 256, n, NR }' "$FLEET/machines"
 	fi
 }

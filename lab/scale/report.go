@@ -110,8 +110,8 @@ func (r *Report) writeTrial(row func(name, format string, args ...any), t Trial)
 			row("  drains", "each within %v", r.Within)
 		}
 	default:
-		row(t.Name, "%d gateways in %.1f s; %d left; %.3f moves each; %d aborted; fullest %.2f",
-			t.Emptied, t.Cost.Seconds, t.Drain.Remaining, float64(t.Drain.Moved)/float64(t.Held), t.Drain.Aborted, t.Fullest)
+		row(t.Name, "%d gateways in %.1f s; %d left; %.3f moves each; %d aborted; fullest %.2f, or %.2f in buckets",
+			t.Emptied, t.Cost.Seconds, t.Drain.Remaining, float64(t.Drain.Moved)/float64(t.Held), t.Drain.Aborted, t.Fullest, t.MostBuckets)
 	}
 	moved, unmoved, s := t.Stalls.Moved, t.Stalls.Unmoved, t.Steering
 	row("  stall", "moved p99 %.0f ms, max %.0f; others %.0f, %.0f; %d over 1 s", moved.P99, moved.Max, unmoved.P99, unmoved.Max, t.Stalls.OverASecond)

@@ -44,11 +44,12 @@ type Trial struct {
 	WhileOff Cost          `json:"while_off"`
 	Drain    fleet.Outcome `json:"drain"`
 	// Emptied are the gateways that were drained, and Held their connections beforehand.
-	Emptied  int      `json:"emptied"`
-	Held     int      `json:"held"`
-	Fullest  float64  `json:"fullest"` // of the gateways that were left, over their mean
-	Stalls   Stalls   `json:"stalls"`
-	Steering Steering `json:"steering_delay"`
+	Emptied     int      `json:"emptied"`
+	Held        int      `json:"held"`
+	Fullest     float64  `json:"fullest"`      // of the gateways that were left, over their mean
+	MostBuckets float64  `json:"most_buckets"` // likewise
+	Stalls      Stalls   `json:"stalls"`
+	Steering    Steering `json:"steering_delay"`
 
 	window window
 	off    []string // the nodes that it left without power
@@ -121,11 +122,18 @@ func (t *Trial) weigh(before, after []fleet.Gateway) {
 			t.Emptied, t.Held = t.Emptied+1, t.Held+g.Connections
 		}
 	}
-	left, most, all := slices.DeleteFunc(after, isOff), 0, 0
-	for _, g := range left {
-		most, all = max(most, g.Connections), all+g.Connections
+	left := slices.DeleteFunc(after, isOff)
+	t.Fullest = fullest(left, func(g fleet.Gateway) int { return g.Connections })
+	t.MostBuckets = fullest(left, func(g fleet.Gateway) int { return g.Buckets })
+}
+
+// fullest returns the highest load, over the mean.
+func fullest(gateways []fleet.Gateway, load func(fleet.Gateway) int) float64 {
+	var most, all int
+	for _, g := range gateways {
+		most, all = max(most, load(g)), all+load(g)
 	}
-	t.Fullest = float64(most*len(left)) / float64(max(all, 1))
+	return float64(most*len(gateways)) / float64(max(all, 1))
 }
 
 func (r *run) names(wanted func(lab.NodeStatus) bool) (names []string) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -137,9 +138,8 @@ func (h *host) noteDecision(slot steering.Slot, r steering.Record) {
 	h.mayBeDesertedBy(target, slices.ContainsFunc(h.conns, func(c *conn) bool {
 		return slices.ContainsFunc(c.sockets, func(s *socket) bool { return s.restoredBy == handoff.ID(r.ID) })
 	}))
-	follows := func(route steering.Route) bool { return route.Kind == steering.InHandoff && route.Slot == slot }
 	for _, c := range h.conns {
-		if route, _, _ := h.gate.decide(c.tuple); !follows(route) {
+		if !h.givesUp(c, slot, handoff.ID(r.ID)) {
 			continue
 		}
 		c.moveHome(handoff.ID(r.ID))
@@ -147,6 +147,22 @@ func (h *host) noteDecision(slot steering.Slot, r steering.Record) {
 			c.excuse("a party to its commit died")
 		}
 	}
+}
+
+// givesUp reports whether the commit of id takes c from h. One that has ended may have no route here, and goes with its group.
+// That the target has restored it proves nothing, for it may then have refused the group.
+func (h *host) givesUp(c *conn, slot steering.Slot, id handoff.ID) bool {
+	follows := func(c *conn) bool {
+		route, _, _ := h.gate.decide(c.tuple)
+		return route.Kind == steering.InHandoff && route.Slot == slot
+	}
+	if !slices.ContainsFunc(c.sockets, func(s *socket) bool { return s.ended && s.restoredBy == id }) {
+		return follows(c)
+	}
+	client := cmp.Or(c.client, c)
+	return slices.ContainsFunc(append([]*conn{client}, client.legs...), func(member *conn) bool {
+		return follows(member) && slices.ContainsFunc(member.sockets, func(s *socket) bool { return s.restoredBy == id })
+	})
 }
 
 func (c *conn) moveHome(id handoff.ID) {

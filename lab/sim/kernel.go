@@ -48,6 +48,8 @@ type socket struct {
 
 	restoredBy handoff.ID
 	leftBy     handoff.ID // as noted in the gate
+	mark       handoff.ID // that read it in place
+	noted      bool       // as given up
 	bereaved   bool       // a worker that answered for it has died
 }
 
@@ -182,7 +184,7 @@ func (k *kernel) sight(t *tuple) handoff.Observation {
 // destroy is SOCK_DESTROY, which sends a reset even in repair mode.
 func (k *kernel) destroy(t *tuple) {
 	if s := k.sockets[t.index]; s != nil {
-		s.discarded = s.state == handoff.Open
+		s.discarded, s.noted = s.state == handoff.Open, s.state == handoff.Open
 		s.giveUp()
 		s.reset()
 	}

@@ -83,7 +83,7 @@ func (p *planner) work() {
 		p.busy = true
 		p.call(p.machine.Generation(), func(s *store) error { g = s.glance(); return nil }, func(err error) {
 			if err == nil && p.machine.Glanced(p.now, g) {
-				p.count()
+				p.announce(g)
 				return
 			} else if err != nil {
 				p.machine.Failed(p.now)
@@ -93,6 +93,27 @@ func (p *planner) work() {
 	default:
 		p.schedule()
 	}
+}
+
+// announce goes on to the census whatever comes of it. A real planner that has been overtaken glances again.
+func (p *planner) announce(g failover.Glance) {
+	if !p.machine.Announces(g) {
+		p.count()
+		return
+	}
+	var revision int64
+	p.call(p.machine.Generation(), func(s *store) error {
+		if s.reportRevision > g.BusyAt {
+			return errConflict
+		}
+		revision = s.report(g.SettledAt)
+		return nil
+	}, func(err error) {
+		if err == nil {
+			p.machine.Announced(revision)
+		}
+		p.count()
+	})
 }
 
 func (p *planner) rest() {

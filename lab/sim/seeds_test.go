@@ -6,8 +6,11 @@ import "testing"
 func TestSeedsThatHaveFailed(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
 		"L35h": {1729382256917279658, 576460752310469908, 576460752310572180, 576460752310576374, 576460752310743018},
+		"T33":  {576460753073491573},
 		"F3m":  {144115188082901415},
+		"K62":  {790273659},
 		"K19f": {7028957, 7328412, 7348810, 7574774, 5188146770737825061},
+		"K19i": {790512155},
 	} {
 		for _, seed := range seeds {
 			if _, v := Run(Options{Seed: seed}); v != nil {
@@ -15,7 +18,7 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 			}
 		}
 	}
-	for bug, seed := range map[string]uint64{"S15g": 7139358, "K19f": 913027931, "H2c": 7249479} {
+	for bug, seed := range map[string]uint64{"S15g": 7139358, "K19f": 913027931, "H2c": 7249479, "K19h": 770206292} {
 		if _, v := Run(Options{Seed: seed, plant: plant{event: forgetCookies}}); v != nil {
 			t.Errorf("%s, flood %d: %v", bug, seed, v)
 		}

@@ -16,6 +16,7 @@ type borrowed struct {
 	lender handoff.WorkerID
 	legs   []handoff.Leg // that it asked for
 	fds    []*socket     // nil until it is lent
+	kept   []*socket     // instead, if it is lent in place
 	cargo  []int
 	frozen bool // fenced or dormant
 }
@@ -58,7 +59,7 @@ func (a *agent) background(n int, work func(i int), done func()) {
 func (a *agent) yield(y handoff.Yield) {
 	for _, g := range y.Groups {
 		a.borrowed[keyOf(g.Loan)] = &borrowed{lender: g.Worker, legs: g.Legs}
-		a.links[g.Worker].tell(nil, func(w *worker) { w.yield(g.Loan) })
+		a.links[g.Worker].tell(nil, func(w *worker) { w.yield(g.Loan, w.inPlace && y.ToDump()) })
 		if a.burnFuse(); a.dead {
 			return
 		}
@@ -119,9 +120,13 @@ func (a *agent) dump(d handoff.Dump) {
 		all[i] = a.borrowed[keyOf(loan)]
 		all[i].frozen = true
 	}
-	a.background(len(all), func(i int) {
-		results[i] = a.dumpGroup(all[i], d)
-	}, func() { a.post(handoff.Dumped{Handoff: d.Handoff, Results: results}) })
+	a.readInPlace(d, all, results, func() {
+		a.background(len(all), func(i int) {
+			if all[i].kept == nil {
+				results[i] = a.dumpGroup(all[i], d)
+			}
+		}, func() { a.post(handoff.Dumped{Handoff: d.Handoff, Results: results}) })
+	})
 }
 
 func (a *agent) dumpGroup(b *borrowed, d handoff.Dump) (r handoff.Result) {
@@ -162,6 +167,9 @@ func (s *socket) mayMoveEnded(allowed bool) bool {
 
 // givenUp is what a new agent can tell of a suspended group. One that its peers have reset altogether may as well have been.
 func givenUp(fds []*socket, id handoff.ID) bool {
+	if slices.ContainsFunc(fds, func(s *socket) bool { return s.mark == id && !s.repair }) {
+		return slices.ContainsFunc(fds, func(s *socket) bool { return s.givenUpInPlace(id) })
+	}
 	return !slices.ContainsFunc(fds, func(s *socket) bool { return !s.broken }) || slices.ContainsFunc(fds, func(s *socket) bool {
 		return s.discarded || s.repair && s.state != handoff.Open && s.host.gate.committed[id] && s.leftBy != id
 	})
@@ -272,7 +280,7 @@ func (a *agent) resume(r handoff.Resume) {
 		all[i] = a.take(v)
 	}
 	if len(all) == 1 && !all[0].suspended && all[0].frozen {
-		for _, s := range all[0].fds {
+		for _, s := range slices.Concat(all[0].fds, all[0].kept) {
 			s.leftBy = r.Handoff
 		}
 	}
@@ -286,6 +294,7 @@ func (a *agent) resume(r handoff.Resume) {
 			return
 		}
 		if s.frozen {
+			a.thawInPlace(s.kept)
 			a.oneByOne(s.fds, (*socket).wake)
 		}
 		s.link.tell(nil, func(w *worker) { w.resume(s.Verdict) })
@@ -305,15 +314,31 @@ func (s *socket) wake() {
 }
 
 func (a *agent) release(r handoff.Release) {
-	all := make([]settlement, len(r.Loans))
-	for i, loan := range r.Loans {
-		all[i] = a.take(handoff.Verdict{Loan: loan})
+	var all, kept []settlement
+	for _, loan := range r.Loans {
+		if s := a.take(handoff.Verdict{Loan: loan}); r.Discard && s.kept != nil {
+			kept = append(kept, s)
+		} else {
+			all = append(all, s)
+		}
 	}
-	a.settleAll(r.Handoff, all, func(s settlement) {
+	settle := func(s settlement) {
 		if r.Discard {
 			a.oneByOne(s.fds, (*socket).discard)
 		}
 		a.close(s.fds...)
 		s.link.tell(nil, func(w *worker) { w.release(s.Loan) })
-	})
+	}
+	if kept == nil {
+		a.settleAll(r.Handoff, all, settle)
+		return
+	}
+	unfinished := 2
+	finish := func() {
+		if unfinished--; unfinished == 0 {
+			a.post(handoff.Settled{Handoff: r.Handoff})
+		}
+	}
+	a.releaseInPlace(kept, finish)
+	a.background(len(all), func(i int) { settle(all[i]) }, finish)
 }

@@ -26,6 +26,8 @@ type weather struct {
 	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons, desertions, relapses float64
 	stopsAnAgent                                                                       bool // as a gateway goes with the store
 
+	inPlace bool // in_place.go
+
 	dials, tornVerdicts float64 // only with legs (legs.go)
 }
 
@@ -101,6 +103,7 @@ func drawWeather(c *clock, seed uint64) weather {
 	if seed&GroupSeeds != 0 {
 		w.addLegs(c)
 	}
+	w.inPlace = seed&inPlaceSeeds != 0
 	return w
 }
 

@@ -126,13 +126,13 @@ func (w *worker) say(answer handoff.Answered) {
 	w.link.answer(answer.Handoff, nil, func(*agent) (handoff.Answered, bool) { return answer, true })
 }
 
-func (w *worker) yield(loan handoff.Loan) {
+func (w *worker) yield(loan handoff.Loan, mayKeep bool) {
 	g := w.group(loan.Socket)
 	if g == nil || g.suspended {
 		w.decline(loan, "not held, or suspended")
 		return
 	}
-	g.handoff, g.asked = loan.Handoff, true
+	g.handoff, g.asked, g.mayKeep = loan.Handoff, true, mayKeep
 	w.later(w.delay(), g.lend)
 }
 
@@ -155,6 +155,7 @@ func (w *worker) resume(v handoff.Verdict) {
 		return
 	}
 	g.epoch, g.asked, g.suspended, g.adopted = max(g.epoch, v.Epoch), false, false, false
+	g.checkStayed()
 	g.checkWhole()
 	for _, h := range g.members {
 		w.checkServers(h.socket)
@@ -165,6 +166,7 @@ func (w *worker) resume(v handoff.Verdict) {
 
 func (w *worker) release(loan handoff.Loan) {
 	if g := w.group(loan.Socket); g != nil && g.handoff == loan.Handoff {
+		g.unplug()
 		g.dropAll()
 	}
 }
@@ -210,7 +212,7 @@ type group struct {
 	epoch      steering.Epoch
 	reportedTo *agent
 
-	asked, suspended, checking, adopted bool
+	asked, suspended, checking, adopted, mayKeep, inPlace bool
 }
 
 func (g *group) hold(s *socket) *holding {
@@ -256,7 +258,9 @@ func (g *group) lend() {
 	for _, h := range g.members {
 		cargo = append(cargo, h.state)
 	}
-	g.suspended = true
+	if g.suspended = true; g.lendInPlace(cargo) {
+		return
+	}
 	w.link.answer(loan.Handoff, fds, func(a *agent) (handoff.Answered, bool) { return a.hearYielded(loan, fds, cargo) })
 }
 

@@ -24,9 +24,10 @@ type Options struct {
 
 // A plant is a bug, made by changing what goes into or comes out of the real code.
 type plant struct {
-	event  func(*agent, handoff.Event) handoff.Event
-	action func(*agent, handoff.Action) handoff.Action // nil drops it
-	claims func(*front, steering.Holdings) steering.Holdings
+	shortcut shortcut
+	event    func(*agent, handoff.Event) handoff.Event
+	action   func(*agent, handoff.Action) handoff.Action // nil drops it
+	claims   func(*front, steering.Holdings) steering.Holdings
 }
 
 // A world is one run.

@@ -34,25 +34,35 @@ var (
 
 // connect gives the pair its leg. Nothing has been read from the client yet, so after a failure another backend may be tried.
 func (p *pair) connect() error {
-	giveUp, err := awake.After(silenceTimeout), p.tryBackends()
-	for errors.Is(err, errSilence) && !giveUp.Passed() && !p.client.socket.Failed() {
-		err = p.tryBackends()
-	}
+	err := p.reach(p.rule)
 	if errors.Is(err, errSilence) || errors.Is(err, errNoBackend) {
 		p.listener.metrics.unserved.Inc()
 		p.client.conn.Stay() // no move is to blame
-		p.client.socket.Reset()
+		p.end(wasUnserved)
 	}
 	return err
 }
 
-func (p *pair) tryBackends() error {
-	r, failure := p.listener.routeFor(p.client.conn), errNoBackend
+// reach dials a backend of the rule, and goes round again while any is silent. A reload may change the rule meanwhile.
+func (p *pair) reach(rule func() *rule) error {
+	giveUp, err := awake.After(silenceTimeout), p.tryBackends(rule())
+	for errors.Is(err, errSilence) && !giveUp.Passed() && !p.client.socket.Failed() {
+		err = p.tryBackends(rule())
+	}
+	return err
+}
+
+func (p *pair) tryBackends(r *rule) error {
+	failure := errNoBackend
+	if r == nil {
+		return failure
+	}
 	search := r.pool.Search(addrOf(p.client.conn).Addr())
 	for attempt, ok := search.Next(); ok; attempt, ok = search.Next() {
 		began := time.Now()
-		switch leg, err := r.dial(p.client.conn, attempt); {
+		switch leg, err := r.dial(p.client.conn, p.handshake, attempt); {
 		case err == nil:
+			p.greeting = nil
 			p.setIdleFor(0)
 			p.attach(leg, attempt.Member)
 			return nil
@@ -78,7 +88,7 @@ func addrOf(conn net.Conn) netip.AddrPort {
 }
 
 // dial returns a leg that is ready for the client's bytes. No move comes between its steps.
-func (r *route) dial(client relay.Conn, attempt pool.Attempt) (relay.Conn, error) {
+func (r *rule) dial(client relay.Conn, handshake func() header.TLS, attempt pool.Attempt) (relay.Conn, error) {
 	ctx := context.WithValue(attempt.Worthwhile, worker.HostLimit{}, limitDial)
 	if attempt.MustMove {
 		ctx = context.WithValue(ctx, worker.NotFromHost{}, true)
@@ -92,7 +102,7 @@ func (r *route) dial(client relay.Conn, attempt pool.Attempt) (relay.Conn, error
 	socketOf(plain).ResetOnClose(true) // so one that fails here also leaves its room to the next at once
 	if r.ProxyProtocol {
 		// A backend that has spoken and then reset has answered this client, who must hear it.
-		if _, err = plain.Write(header.For(client)); err != nil && r.BackendTLS == nil && socketOf(plain).HasInput() {
+		if _, err = plain.Write(header.For(client, handshake())); err != nil && r.BackendTLS == nil && socketOf(plain).HasInput() {
 			return plain, nil
 		}
 	}

@@ -27,7 +27,7 @@ func (a addressed) LocalAddr() net.Addr {
 }
 
 func headerFor(client peer) []byte {
-	return header.For(addressed{from: client.LocalAddr().String(), to: client.RemoteAddr().String()})
+	return header.For(addressed{from: client.LocalAddr().String(), to: client.RemoteAddr().String()}, header.TLS{})
 }
 
 func TestTheHeaderIsThatOfVersion2(t *testing.T) {
@@ -36,7 +36,7 @@ func TestTheHeaderIsThatOfVersion2(t *testing.T) {
 		{from: "1.2.3.4:258", to: "5.6.7.8:443"}:     start + "\x11\x00\x0c\x01\x02\x03\x04\x05\x06\x07\x08\x01\x02\x01\xbb",
 		{from: "[fd00::1]:258", to: "[fc00::2]:443"}: start + "\x21\x00\x24\xfd" + zeros + "\x01\xfc" + zeros + "\x02\x01\x02\x01\xbb",
 	} {
-		if got := string(header.For(client)); got != want {
+		if got := string(header.For(client, header.TLS{})); got != want {
 			t.Errorf("got %x, want %x", got, want)
 		}
 	}
@@ -63,7 +63,8 @@ func TestTheBackendGetsTheHeaderAndThenTLSWithTheClientsProtocol(t *testing.T) {
 	client := w.start().dial()
 	tcp, err := w.backend.AcceptTCP()
 	check(t, err)
-	expect(t, tcp, headerFor(client))
+	expect(t, tcp, header.For(addressed{from: client.LocalAddr().String(), to: client.RemoteAddr().String()},
+		header.TLS{Version: tls.VersionTLS13, ServerName: "edge.test", Protocol: "mqtt"}))
 	if got := w.greet(tcp, true, tls.Server, w.cert.Server).stream.(*tls.Conn).ConnectionState().NegotiatedProtocol; got != "mqtt" {
 		t.Fatalf("it was offered %q", got)
 	}

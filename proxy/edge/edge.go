@@ -2,14 +2,17 @@
 // their connections to backends. Each such pair is parked, so an idle one has no goroutine and no buffer.
 //
 //	edge.go      listeners, reloads and the stop
-//	route.go     one listener's settings, and its pool
-//	handshake.go  a client's TLS
+//	route.go     one listener's settings; rule.go has its `routes`, each with a pool
+//	handshake.go  a client's TLS; greeting.go routes one whose TLS is passed through
 //	connect.go   a pair's dial, PROXY header and TLS to the backend
 //	pair.go      its bytes and half-closes; failure.go has its resets
+//	web.go       the same while it speaks HTTP, with web_*.go and package http1
 //	state.go     what travels with it
 //	pairs.go     all that are served; limits.go refuses some, and ends the idle
 //	patrol.go    finds peers that have vanished
+//	report.go    what `relay status` shows
 //	retire.go    sends a retired backend's clients away
+//	log.go       a pair's line in the access log
 //
 // Package pool has a list of backends. It chooses among them with balance, checks them with health, and looks them up with names.
 package edge
@@ -20,7 +23,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +33,7 @@ import (
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/worker"
+	"github.com/tidewater/relay/proxy/edge/accesslog"
 	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/reach"
@@ -43,6 +48,8 @@ var Listening = relay.ListenConfig{Linger: maxStall}
 type Edge struct {
 	// SinceLapse says how long ago clients could last not reach this gateway, if that is known. Set it before the first Apply.
 	SinceLapse func() (since time.Duration, lapsed bool)
+	// Log is the access log.
+	Log accesslog.Log
 
 	listen    func(network, address string) (relay.Listener, error)
 	listeners map[string]*listener        // by Route.Listen
@@ -52,6 +59,7 @@ type Edge struct {
 	clock     limit.Clock // of idleness
 
 	sinceDelivery func(socket) time.Duration // a test cannot make the kernel's own times pass
+	maxHeadTime   time.Duration              // nor would it wait so long
 
 	retiring errgroup.Group
 	patience context.Context // of the listeners that are retiring, and of the patrol
@@ -60,19 +68,22 @@ type Edge struct {
 
 type listener struct {
 	relay.Listener
-	edge    *Edge
-	route   atomic.Pointer[route]
-	metrics listenerMetrics
-	reach   reach.Watcher
-	name    string      // its Route.Listen
-	tally   limit.Tally // under the lock of the edge's pairs
+	edge      *Edge
+	route     atomic.Pointer[route]
+	metrics   listenerMetrics
+	reach     reach.Watcher
+	reporting sync.Once
+	name      string // its Route.Listen
+	endsTLS   bool
+	tally     limit.Tally // under the lock of the edge's pairs
 
 	refusals, failures rate.Sometimes // bound the warnings of limits, and of handshakes
+	badResponses       rate.Sometimes
 }
 
 // New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
 func New(listen func(network, address string) (relay.Listener, error)) *Edge {
-	e := &Edge{listen: listen, sinceDelivery: socket.SinceDelivery, SinceLapse: func() (time.Duration, bool) { return 0, false }}
+	e := &Edge{listen: listen, sinceDelivery: socket.SinceDelivery, maxHeadTime: maxHeadTime, SinceLapse: func() (time.Duration, bool) { return 0, false }}
 	e.serving.Store(new([]*listener))
 	e.patience, e.giveUp = context.WithCancel(context.Background())
 	go e.pairs.patrol(e.patience)
@@ -106,6 +117,9 @@ func (e *Edge) Apply(routes []Route) error {
 		delete(e.listeners, r.Listen)
 	}
 	e.serving.Store(&serving)
+	for _, l := range serving {
+		l.reporting.Do(func() { go l.keepReporting() })
+	}
 	e.retireBackends(started)
 	e.watchIdleness(started)
 	for address, l := range e.listeners {
@@ -123,21 +137,23 @@ func (e *Edge) Apply(routes []Route) error {
 	return nil
 }
 
-// servingAt returns the listener with a route that listens at all of addr, if there is one.
-func (e *Edge) servingAt(addr net.Addr) *listener {
+// servingAt returns the listener with a route that listens at all of addr, if there is one. As in the kernel, one that names its address comes first.
+func (e *Edge) servingAt(addr net.Addr) (everywhere *listener) {
 	at := addr.(*net.TCPAddr)
 	for _, l := range *e.serving.Load() {
-		if own := l.Addr().(*net.TCPAddr); own.Port == at.Port && (own.IP.IsUnspecified() || own.IP.Equal(at.IP)) {
+		if own := l.Addr().(*net.TCPAddr); own.Port == at.Port && own.IP.Equal(at.IP) {
 			return l
+		} else if own.Port == at.Port && own.IP.IsUnspecified() {
+			everywhere = l
 		}
 	}
-	return nil
+	return everywhere
 }
 
 // routeFor goes by the address that a client has called, since it may have come before a reload that changed the listener's.
 func (l *listener) routeFor(client net.Conn) *route {
 	r := l.route.Load()
-	if len(r.Backends) == 0 {
+	if len(r.rules) == 0 {
 		if successor := l.edge.servingAt(client.LocalAddr()); successor != nil {
 			return successor.route.Load()
 		}
@@ -145,8 +161,12 @@ func (l *listener) routeFor(client net.Conn) *route {
 	return r
 }
 
-func samePort(one, other string) bool {
-	return one[strings.LastIndexByte(one, ':')+1:] == other[strings.LastIndexByte(other, ':')+1:]
+// overlap reports whether a client could call an address that both have. A name may stand for any.
+func overlap(one, other string) bool {
+	host, port, _ := net.SplitHostPort(one)
+	otherHost, otherPort, _ := net.SplitHostPort(other)
+	ip, otherIP := net.ParseIP(host), net.ParseIP(otherHost)
+	return port == otherPort && (ip == nil || otherIP == nil || ip.IsUnspecified() || otherIP.IsUnspecified() || ip.Equal(otherIP))
 }
 
 // setFormer tells the agent whether a drain's target may do without this listener.
@@ -160,7 +180,8 @@ func (l *listener) setFormer(former bool) {
 func (e *Edge) open(routes []Route) (map[string]*listener, error) {
 	for _, r := range routes {
 		for address, l := range e.listeners {
-			if samePort(address, r.Listen) && (l.route.Load().TLS == nil) != (r.TLS == nil) {
+			keepsItsOwn := address != r.Listen && slices.ContainsFunc(routes, func(r Route) bool { return r.Listen == address })
+			if l.endsTLS != (r.TLS != nil) && overlap(address, r.Listen) && !keepsItsOwn {
 				return nil, fmt.Errorf("%s cannot begin or cease to end TLS, since its connections could not move between the two kinds; use another port", r.Listen)
 			}
 		}
@@ -191,10 +212,12 @@ func (e *Edge) newListener(r Route) (*listener, error) {
 	if base, ok := worker.Beneath(ln).(interface{ ServePairs() }); ok {
 		base.ServePairs()
 	}
-	l := &listener{Listener: ln, edge: e, name: r.Listen, metrics: metricsOf(r.Listen)}
+	l := &listener{Listener: ln, edge: e, name: r.Listen, endsTLS: r.TLS != nil, metrics: metricsOf(r.Listen)}
+	l.badResponses.Interval = 10 * time.Second
 	l.refusals.Interval, l.failures.Interval = 10*time.Second, 10*time.Second
 	if r.TLS != nil {
-		l.Listener = relaytls.NewListener(ln, &tls.Config{GetConfigForClient: l.configFor}, relaytls.OnFailedHandshake(l.noteFailedHandshake))
+		l.Listener = relaytls.NewListener(ln, &tls.Config{GetConfigForClient: l.configFor},
+			relaytls.OnFailedHandshake(l.noteFailedHandshake), relaytls.PassThrough(l.passes, wasPassedThrough))
 	}
 	l.CheckState(func(saved []byte) error {
 		_, err := decodeState(saved)
@@ -229,8 +252,9 @@ func (e *Edge) Stop(ctx context.Context) error {
 	err := e.retiring.Wait()
 	left := e.pairs.all()
 	for _, p := range left {
-		p.client.socket.Reset()
+		p.end(wasStopped)
 	}
+	e.finishLog()
 	if len(left) > 0 {
 		return fmt.Errorf("reset %d connections that no other worker took in time", len(left))
 	}

@@ -20,15 +20,21 @@ func (l *listener) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		l.noteRefusal(hello.Conn, err)
 		return nil, err
 	}
+	if r.TLS != nil && r.TLS.GetConfigForClient != nil {
+		return r.TLS.GetConfigForClient(hello)
+	}
 	return r.TLS, nil
 }
 
 // noteFailedHandshake counts them all. It does not log a client that only left, as scanners and others' health checks do.
 func (l *listener) noteFailedHandshake(client net.Addr, err error) {
+	if errors.As(err, new(limit.Exceeded)) {
+		l.logUnpaired(client, "refused", err)
+		return
+	}
+	l.logUnpaired(client, "handshake-failed", err)
 	reason := "refused"
 	switch {
-	case errors.As(err, new(limit.Exceeded)):
-		return
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, syscall.ECONNRESET), errors.Is(err, syscall.EPIPE):
 		handshakeFailures.WithLabelValues(l.name, "closed").Inc()
 		return

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/proxy/edge/header"
 )
 
 // sayAndReset resets the connection once the edge has acknowledged the words.
@@ -44,13 +45,13 @@ func TestABackendThatSpeaksAndResetsBeforeTheHeaderIsHeard(t *testing.T) {
 		w.fleet.Dial(ln)
 		client, err := ln.AcceptConn()
 		check(t, err)
-		r := new(Edge).start(w.route)
+		r := new(Edge).start(w.route).rules[0]
 		search := r.pool.Search(addrOf(client).Addr())
 		attempt, _ := search.Next()
 		leg, err := r.dial(lateClient{client, func() {
 			sayAndReset(t, w.accept(), words)
 			await(t, "the reset", func() bool { return hasEnded(t, relay.Legs(client)[0]) })
-		}}, attempt)
+		}}, func() (none header.TLS) { return none }, attempt)
 		if (err == nil) != kept {
 			t.Fatalf("after %q, the dial returns %v", words, err)
 		} else if kept {

@@ -70,7 +70,7 @@ func (p *pair) isOverdue() bool {
 func (p *pair) endIfIdle() {
 	if p.noteDelivery(); p.isOverdue() && p.listener.edge.pairs.has(p) {
 		p.listener.metrics.idle.Inc()
-		p.client.socket.Reset()
+		p.end(wasIdle)
 	}
 }
 

@@ -64,9 +64,17 @@ func (w *world) deliveredAgo(d time.Duration) {
 }
 
 func TestAMoveDoesNotRestartTheIdleTime(t *testing.T) {
-	w := newWorld(t, kind{client: tls.VersionTLS13})
+	// The fake agent passes on the sockets themselves. Those that have sent nothing look as restored ones do: the kernel's times have just begun.
+	t.Run("by the kernel's times", func(t *testing.T) { expectIdleTimeToMove(t, kind{}, func(*world) {}, 1) })
+	t.Run("after messages", func(t *testing.T) {
+		expectIdleTimeToMove(t, kind{client: tls.VersionTLS13}, func(w *world) { w.deliveredAgo(2 * time.Hour) }, 2)
+	})
+}
+
+func expectIdleTimeToMove(t *testing.T, k kind, prepare func(*world), moves int) {
+	w := newWorld(t, k)
 	w.route.IdleTimeout = time.Hour
-	w.start().deliveredAgo(2 * time.Hour)
+	prepare(w.start())
 	client, backend := w.dial(), w.accept()
 	served := func() (p *pair) {
 		await(t, "its pair", func() bool {
@@ -76,7 +84,7 @@ func TestAMoveDoesNotRestartTheIdleTime(t *testing.T) {
 		})
 		return p
 	}
-	for _, way := range [][2]peer{{client, backend}, {backend, client}} {
+	for _, way := range [][2]peer{{client, backend}, {backend, client}}[:moves] {
 		served().setIdleFor(50 * time.Minute)
 		w.move()
 		if served().endIfIdle(); served().idleFor() < 50*time.Minute {

@@ -17,13 +17,15 @@ var (
 	refusedTotal      = metric.Counter("refused_total", "New clients that a limit refused.", "listen", "limit")
 	idleTotal         = metric.Counter("idle_total", "Pairs that were reset for being idle.", "listen")
 	handshakeFailures = metric.Counter("handshake_failures_total", "Clients whose TLS handshakes failed.", "listen", "reason")
+	requestsTotal     = metric.Counter("requests_total", "HTTP requests that were passed to a backend.", "listen")
+	httpErrors        = metric.Counter("http_errors_total", "HTTP requests that the edge answered itself, or whose responses it cut short.", "listen", "status")
 	retiredTotal      = metric.Counter("retired_total", "Pairs that were reset because their backend is retired.", "listen")
 )
 
 type listenerMetrics struct {
 	pairs                                             prometheus.Gauge
 	accepted, resumed, unserved, reset, retired, idle prometheus.Counter
-	fromClients, fromBackends                         prometheus.Counter
+	fromClients, fromBackends, requests               prometheus.Counter
 }
 
 func metricsOf(listen string) listenerMetrics {
@@ -34,11 +36,15 @@ func metricsOf(listen string) listenerMetrics {
 	for _, reason := range []string{"refused", "alert", "timeout", "closed"} {
 		handshakeFailures.WithLabelValues(listen, reason)
 	}
+	for _, status := range []string{"502", "503"} {
+		httpErrors.WithLabelValues(listen, status)
+	}
 	return listenerMetrics{
 		pairs:    pairsNow.WithLabelValues(listen),
 		accepted: acceptedTotal.WithLabelValues(listen), resumed: resumedTotal.WithLabelValues(listen),
 		unserved: unservedTotal.WithLabelValues(listen), reset: resetTotal.WithLabelValues(listen),
-		retired: retiredTotal.WithLabelValues(listen), idle: idleTotal.WithLabelValues(listen),
+		requests: requestsTotal.WithLabelValues(listen),
+		retired:  retiredTotal.WithLabelValues(listen), idle: idleTotal.WithLabelValues(listen),
 		fromClients: bytesTotal.WithLabelValues(listen, "client"), fromBackends: bytesTotal.WithLabelValues(listen, "backend"),
 	}
 }

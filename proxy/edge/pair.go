@@ -7,10 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/proxy/edge/accesslog"
 	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/relaytls"
@@ -73,8 +72,11 @@ type pair struct {
 	listener    *listener
 	backend     atomic.Pointer[pool.Member] // nil until it has a leg
 	client, leg side
-	failure     *failure // nil until a side has failed
-	discarded   bool     // some of the other side's input since
+	web         *web             // nil unless it speaks HTTP, and after an upgrade
+	greeting    *greeting        // nil unless it is reading its client's hello
+	tally       *accesslog.Tally // nil unless an access log has wanted it, here or elsewhere
+	failure     *failure         // nil until a side has failed
+	discarded   bool             // some of the other side's input since
 	marks       atomic.Uint32
 }
 
@@ -88,9 +90,16 @@ func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
 		p.client.socket.Reset()
 		return nil, err
 	}
+	if p.tally == nil && l.edge.Log.IsOn() {
+		p.tally = accesslog.Begin(client.Resumed())
+	}
+	if p.web == nil && p.backend.Load() == nil && l.routeFor(client).HTTP && !p.isPassedThrough() {
+		p.web = new(web) // also for one that has moved here before its dial, from an edge that would not have read it
+	}
 	p.client.socket.ResetOnClose(p.leg.isCutShort())
 	if err := l.edge.pairs.add(p, limits); err != nil {
 		l.noteRefusal(client, err)
+		p.log(err)
 		p.client.socket.Reset()
 		return refused{}, nil
 	} else if !client.Resumed() {
@@ -109,17 +118,21 @@ func (p *pair) attach(leg relay.Conn, m *pool.Member) {
 }
 
 func (p *pair) Ready() error {
+	if p.web != nil {
+		return p.serveHTTP()
+	}
 	if p.backend.Load() == nil {
-		if err := p.connect(); err != nil {
+		if err := p.awaitHello(); err != nil {
+			return err
+		} else if err := p.connect(); err != nil {
 			return err
 		}
 	}
 	p.heedMarks()
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
-	metrics := &p.listener.metrics
 	switch {
-	case p.pass(&p.client, &p.leg, buffer[:], metrics.fromClients), p.pass(&p.leg, &p.client, buffer[:], metrics.fromBackends):
+	case p.pass(&p.client, &p.leg, buffer[:]), p.pass(&p.leg, &p.client, buffer[:]):
 		return relay.ErrMoving
 	case p.client.failed || p.leg.failed:
 		return p.passFailure()
@@ -130,7 +143,7 @@ func (p *pair) Ready() error {
 }
 
 // pass gives one side's input to the other, for as long as that keeps up. All that it reads it writes, so the pair can move after any call.
-func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (moving bool) {
+func (p *pair) pass(from, to *side, buffer []byte) (moving bool) {
 	for range buffersPerTurn {
 		if from.ended || !to.failed && to.conn.Backlog() > 0 {
 			from.failed = from.failed || from.socket.Failed()
@@ -144,7 +157,7 @@ func (p *pair) pass(from, to *side, buffer []byte, passed prometheus.Counter) (m
 		if p.discarded = p.discarded || n > 0 && to.failed; n > 0 && !to.failed {
 			_, failure := to.conn.Write(buffer[:n])
 			to.failed = failure != nil
-			passed.Add(float64(n))
+			p.count(from, n)
 		}
 		switch {
 		case err == nil:
@@ -192,14 +205,22 @@ func fill(buffer []byte, from relay.Conn) (n int, err error) {
 	return n, err
 }
 
-// Close stops counting a pair that has ended or is leaving. The library closes its connections.
+// Close is for a pair that has ended. The library closes its connections.
 func (p *pair) Close() error {
+	p.log(nil)
+	p.release()
+	return nil
+}
+
+// release stops counting a pair that has ended or is leaving.
+func (p *pair) release() {
 	if !p.listener.edge.pairs.remove(p) {
-		return nil
+		return
 	}
-	p.listener.metrics.pairs.Dec()
+	if p.listener.metrics.pairs.Dec(); p.web != nil {
+		p.web.wait.stop()
+	}
 	if m := p.backend.Load(); m != nil {
 		m.Release()
 	}
-	return nil
 }

@@ -18,12 +18,16 @@ const (
 	maxSilence = 140 * time.Second
 )
 
-// A mark is what the patrol has found of a pair.
+// A mark is what the patrol has found of a pair, or why it was reset.
 type mark = uint32
 
 const (
 	clientIsSilent mark = 1 << iota
 	legIsSilent
+	wasIdle
+	wasRetired
+	wasStopped
+	wasUnserved
 )
 
 func (ps *pairs) patrol(ctx context.Context) {

@@ -17,14 +17,21 @@ const retiredLook = time.Second
 func (e *Edge) retireBackends(routes []*route) {
 	begun := map[pool.Entry]bool{}
 	for _, r := range routes {
-		for _, entry := range r.Backends {
+		for _, entry := range r.entries() {
 			if entry.Retire != 0 && !begun[entry] {
 				begun[entry] = true
-				sharing := slices.DeleteFunc(slices.Clone(routes), func(r *route) bool { return !slices.Contains(r.Backends, entry) })
+				sharing := slices.DeleteFunc(slices.Clone(routes), func(r *route) bool { return !slices.Contains(r.entries(), entry) })
 				go e.sendAway(r.inUse, entry, sharing)
 			}
 		}
 	}
+}
+
+func (r *route) entries() (all []pool.Entry) {
+	for _, rule := range r.rules {
+		all = append(all, rule.Backends...)
+	}
+	return all
 }
 
 func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) {
@@ -37,7 +44,7 @@ func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) 
 				return
 			} else if e.pairs.has(p) {
 				p.listener.metrics.retired.Inc()
-				p.client.socket.Reset()
+				p.end(wasRetired)
 			}
 		}
 		sleep(ctx, retiredLook)
@@ -47,8 +54,10 @@ func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) 
 func (e *Edge) pairsOf(entry pool.Entry, routes []*route) []*pair {
 	retired := map[*route][]*pool.Backend{}
 	for _, r := range routes {
-		if backends := r.pool.Retired(entry); len(backends) > 0 {
-			retired[r] = backends
+		for _, rule := range r.rules {
+			if backends := rule.pool.Retired(entry); len(backends) > 0 && slices.Contains(rule.Backends, entry) {
+				retired[r] = append(retired[r], backends...)
+			}
 		}
 	}
 	if len(retired) == 0 {

@@ -7,20 +7,23 @@ import (
 
 	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
+	"github.com/tidewater/relay/proxy/internal/reach"
 )
 
 // A Route says where one listener's clients go.
 type Route struct {
 	Listen string
 	TLS    *tls.Config // ends the client's; nil passes everything through
+	HTTP   bool        // read HTTP/1.1, and route each request
 	limit.Limits
-	pool.Settings
+	Rules         []Rule
+	pool.Settings // for what no rule matches; it may have no backends
 }
 
 // A route is a Route in use.
 type route struct {
 	Route
-	pool  *pool.Pool
+	rules []*rule // of AllRules; none if the listener is no longer wanted
 	inUse context.Context
 	end   context.CancelFunc
 }
@@ -38,32 +41,50 @@ func (e *Edge) startAll(routes []Route) []*route {
 
 // start keeps what the listener's last route, if any, knew of its backends.
 func (e *Edge) start(settings Route) *route {
-	var last *pool.Pool
+	last := new(route)
 	if l := e.listeners[settings.Listen]; l != nil {
-		last = l.route.Load().pool
+		last = l.route.Load()
 	}
-	r := &route{Route: settings, pool: e.backends.Start(settings.Listen, settings.Settings, last)}
+	r := &route{Route: settings}
+	var starting sync.WaitGroup
+	defer starting.Wait()
+	for _, each := range settings.AllRules() {
+		started := &rule{Rule: each}
+		r.rules = append(r.rules, started)
+		starting.Go(func() { started.pool = e.backends.Start(settings.Listen, each.Settings, last.poolOf(each.Match)) })
+	}
 	r.inUse, r.end = context.WithCancel(context.Background())
 	return r
 }
 
 func (r *route) stop() {
 	r.end()
-	r.pool.Stop()
+	for _, rule := range r.rules {
+		rule.pool.Stop()
+	}
 }
 
-// watchBackends keeps the agent told whether l reaches any backend of r, until r stops.
+// watchBackends keeps the agent told of which rules of r any backend is reached, until r stops.
 func (l *listener) watchBackends(r *route) {
-	checks, outdated := r.pool.Reach()
 	ctx, cancel := context.WithCancel(r.inUse)
-	l.reach.Watch(ctx, l.Listener, checks...)
-	go func() {
-		select {
-		case <-ctx.Done():
+	routes := reach.Routes{}
+	for _, rule := range r.rules {
+		checks, outdated := rule.pool.Reach()
+		if checks != nil {
+			routes[rule.name()] = checks
+		}
+		go func() {
+			select {
+			case <-ctx.Done():
+			case <-outdated:
+			}
 			cancel()
-		case <-outdated:
-			cancel()
+		}()
+	}
+	l.reach.Watch(ctx, l.Listener, routes)
+	context.AfterFunc(ctx, func() {
+		if cancel(); r.inUse.Err() == nil {
 			l.watchBackends(r)
 		}
-	}()
+	})
 }

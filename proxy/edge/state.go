@@ -1,13 +1,14 @@
 package edge
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tidewater/relay"
 	"github.com/tidewater/relay/internal/layer"
+	"github.com/tidewater/relay/proxy/edge/accesslog"
 	"github.com/tidewater/relay/relaytls"
 )
 
@@ -20,12 +21,27 @@ type state struct {
 	backend     string // empty if it has yet to dial
 	legTLS      byte   // the version of the leg's own state, or zero if it has no TLS
 	client, leg progress
-	idle        time.Duration // it follows the rest, where release 0.2.0 does not look, and is left out if it is zero
+	web         *web // it is among what every build reads, so that one which knows no HTTP refuses the pair
+
+	// These follow the rest, where release 0.2.0 does not look, and are left out if all are zero.
+	idle          time.Duration
+	tally         string
+	passedThrough bool // by a listener that ends others' TLS
 }
 
+// After the idle time come sections, each with its tag. A build passes over those that it does not know.
+const (
+	tagTally = iota + 1
+	tagPassedThrough
+)
+
 func (p *pair) Save() ([]byte, error) {
-	defer p.Close()
-	s := state{client: p.client.progress, leg: p.leg.progress}
+	defer p.release()
+	p.putBackHello()
+	s := state{client: p.client.progress, leg: p.leg.progress, web: p.web, passedThrough: p.isPassedThrough()}
+	if p.tally != nil {
+		s.tally = string(p.tally.Encode())
+	}
 	if m := p.backend.Load(); m != nil {
 		p.noteDelivery()
 		s.backend, s.idle = m.Address(), p.idleFor()
@@ -44,8 +60,17 @@ func (p *pair) Save() ([]byte, error) {
 func (p *pair) restore(saved []byte) error {
 	p.listener.metrics.resumed.Inc()
 	s, err := decodeState(saved)
-	if err != nil || s.backend == "" {
+	if s.tally != "" {
+		p.tally = accesslog.Decode([]byte(s.tally))
+	}
+	if err != nil {
 		return err
+	}
+	if p.client.progress, p.leg.progress, p.web = s.client, s.leg, s.web; p.web != nil {
+		p.web.wait.resume(p)
+	}
+	if s.backend == "" {
+		return nil
 	}
 	legs := relay.Legs(p.client.conn)
 	if len(legs) != 1 {
@@ -57,7 +82,6 @@ func (p *pair) restore(saved []byte) error {
 			return err
 		}
 	}
-	p.client.progress, p.leg.progress = s.client, s.leg
 	p.setIdleFor(s.idle)
 	p.attach(leg, p.listener.edge.backends.Arrive(addrOf(leg))) // s.backend may be a name
 	return nil
@@ -71,11 +95,40 @@ func (s state) encode() []byte {
 		e.Bool(side.ended)
 		e.Bool(side.failed)
 	}
-	var idle []byte
-	if s.idle > 0 {
-		idle = binary.AppendUvarint(nil, uint64(s.idle.Milliseconds()))
+	if s.web != nil {
+		e = s.web.encode(e)
 	}
-	return format.Wrap(e, idle)
+	var sections, after layer.Encoder
+	if s.tally != "" {
+		sections.Uint(tagTally)
+		sections.Bytes([]byte(s.tally))
+	}
+	if s.passedThrough {
+		sections.Uint(tagPassedThrough)
+		sections.Bytes(nil)
+	}
+	if s.idle > 0 || sections != nil {
+		after.Uint(uint64(s.idle.Milliseconds()))
+	}
+	return format.Wrap(e, append(after, sections...))
+}
+
+func (s *state) decodeSections(after []byte) {
+	d := layer.NewDecoder(after)
+	s.idle = time.Duration(d.Uint(math.MaxInt64)) * time.Millisecond // zero if there is none
+	for tag := d.Uint16(); tag != 0; tag = d.Uint16() {
+		switch section := d.Bytes(); tag {
+		case tagTally:
+			s.tally = string(section)
+		case tagPassedThrough:
+			s.passedThrough = true
+		}
+	}
+}
+
+func wasPassedThrough(saved []byte) bool {
+	s, _ := decodeState(saved)
+	return s.passedThrough
 }
 
 func decodeState(saved []byte) (state, error) {
@@ -85,8 +138,10 @@ func decodeState(saved []byte) (state, error) {
 	}
 	d := layer.NewDecoder(own)
 	s := state{backend: string(d.Bytes()), legTLS: byte(d.Uint(255)), client: progress{d.Bool(), d.Bool()}, leg: progress{d.Bool(), d.Bool()}}
-	idle, _ := binary.Uvarint(after) // zero if there is none
-	s.idle = time.Duration(idle) * time.Millisecond
+	if !d.Done() {
+		s.web = decodeWeb(d)
+	}
+	s.decodeSections(after)
 	switch {
 	case !d.Done():
 		return s, errors.New("relay-edge: the state is malformed")

@@ -18,7 +18,7 @@ func TestTheStateIsThatOfTheLastRelease(t *testing.T) {
 		t.Errorf("it writes %q", got)
 	}
 	// That release goes by the length in the header, and ignores what follows.
-	want.idle = time.Minute
+	want.idle, want.tally, want.passedThrough = time.Minute, "totals", true
 	if got, err := decodeState(want.encode()); err != nil || got != want || !strings.HasPrefix(string(want.encode()), releasedState) {
 		t.Errorf("with an idle time it writes %q, and reads %+v, %v", want.encode(), got, err)
 	}

@@ -9,12 +9,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/testcert"
 	"github.com/tidewater/relay/relaytest"
@@ -102,7 +101,7 @@ func (e *Edge) pairsTo(backend net.Listener) int64 {
 
 // listen avoids 127.0.0.1, where other tests' clients go on dialling ports that their servers have given up.
 func listen(t testing.TB) *net.TCPListener {
-	ln, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 35, 1)})
+	ln, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 35, 1), Port: testkit.Port(t)})
 	check(t, errors.Join(err, ln.SetDeadline(time.Now().Add(patience))))
 	t.Cleanup(func() { _ = ln.Close() })
 	return ln
@@ -228,12 +227,4 @@ func (w *world) awaitEmpty() {
 }
 
 // reserve returns an address that refuses connections.
-func reserve(t testing.TB) string {
-	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-	check(t, errors.Join(err, syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})))
-	file := os.NewFile(uintptr(fd), "reserved")
-	t.Cleanup(func() { _ = file.Close() })
-	name, err := syscall.Getsockname(fd)
-	check(t, err)
-	return fmt.Sprint("127.0.0.1:", name.(*syscall.SockaddrInet4).Port)
-}
+func reserve(t testing.TB) string { return fmt.Sprint("127.0.0.1:", testkit.Port(t)) }

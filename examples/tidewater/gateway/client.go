@@ -89,6 +89,7 @@ func (c *client) Close() error {
 
 // serve carries out requests, one after another.
 func (c *client) serve() error {
+	defer c.in.rest()
 	for drained := false; ; {
 		if c.out.waitingReplies() >= maxReplies {
 			if err := c.out.flush(); err != nil || c.out.waitingReplies() > 0 {

@@ -5,12 +5,16 @@ import (
 	"cmp"
 	"hash/crc32"
 	"io"
+	"sync"
 )
 
 const (
 	maxLine    = 64 << 10 // with its newline
 	idleBuffer = 512
 )
+
+// idleBuffers are lent only while a client has input, so that one which arrives or rests has none.
+var idleBuffers = sync.Pool{New: func() any { return new([idleBuffer]byte) }}
 
 // An input splits a stream into lines, and tallies those that it hands out.
 // Going back to a copy undoes any calls of next since, but not a fill.
@@ -24,6 +28,16 @@ type input struct {
 func (in *input) pending() []byte { return in.buf[in.start:] }
 
 func (in *input) discard() { in.buf, in.start = nil, 0 }
+
+// rest gives the buffer up, unless something is pending. Lines that were handed out must not be used again.
+func (in *input) rest() {
+	if len(in.pending()) > 0 {
+		return
+	} else if cap(in.buf) == idleBuffer {
+		idleBuffers.Put((*[idleBuffer]byte)(in.buf[:idleBuffer]))
+	}
+	in.discard()
+}
 
 func (in *input) hasLine() bool { return len(in.peek()) > 0 }
 
@@ -64,9 +78,13 @@ func (in *input) makeRoom() {
 	case len(in.buf) == size:
 		size = min(4*size, maxLine)
 	}
-	if size == cap(in.buf) && in.start == 0 {
+	switch {
+	case size == cap(in.buf) && in.start == 0:
 		return
-	} else if size != cap(in.buf) {
+	case size == cap(in.buf):
+	case size == idleBuffer:
+		in.buf = idleBuffers.Get().(*[idleBuffer]byte)[:0]
+	default:
 		in.buf = make([]byte, 0, size)
 	}
 	in.buf, in.start = append(in.buf[:0], pending...), 0

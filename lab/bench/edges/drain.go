@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tidewater/relay/server/lab"
@@ -29,7 +30,7 @@ func (t *trial) serveAndDrain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	proxies, err := t.startProxies(ctx, feedPort, tidewaterPort, t.lab.Role(lab.Gateway)...)
+	proxies, err := t.startProxies(ctx, feedPort, tidewaterPort, t.hosts()...)
 	if err != nil {
 		return err
 	}
@@ -61,8 +62,9 @@ func (t *trial) newClients() *load.Generator {
 	audience := t.lab.Role(lab.Client)[0]
 	config := client.Config{
 		Workload: t.Workload, Protocols: []string{"tls"}, Silent: t.Compare, // so that a delivery is one message
-		VIP4: t.lab.VIP4, VIP6: t.lab.VIP6, ServerName: t.lab.ServerName, CAFile: t.lab.CAFile,
+		ServerName: t.lab.ServerName, CAFile: t.lab.CAFile,
 	}
+	config.VIP4, config.VIP6 = t.addrs()
 	return load.New(config, load.Host{Command: func() *exec.Cmd { return t.fleet.Client(audience.Name) }, Sources: audience.Addrs})
 }
 
@@ -77,7 +79,7 @@ func (t *trial) measure(ctx context.Context, clients *load.Generator, proxies []
 		return err
 	}
 	r.Cores, r.MachineCores = used.Sum("proxy"), used.Cores[meter.Machine]
-	if err := t.drainAndPowerOff(ctx); err != nil {
+	if err := errors.Join(t.endThreads(), t.drainAndPowerOff(ctx, proxies)); err != nil {
 		return err
 	}
 	end := int((clients.Now()+2*time.Second)/round) + 1
@@ -93,7 +95,14 @@ func (t *trial) measure(ctx context.Context, clients *load.Generator, proxies []
 }
 
 // drainAndPowerOff cuts the power when the drain ends, even if it has failed, or else when the notice does.
-func (t *trial) drainAndPowerOff(ctx context.Context) (err error) {
+// A bare host has no drain, and its clients' connections end with its proxy.
+func (t *trial) drainAndPowerOff(ctx context.Context, proxies []int) (err error) {
+	if t.bare {
+		for _, pid := range proxies {
+			err = errors.Join(err, syscall.Kill(pid, syscall.SIGKILL))
+		}
+		return err
+	}
 	fmt.Fprintln(t.progress, "draining", source)
 	noticed, cancel := context.WithTimeout(ctx, notice)
 	defer cancel()

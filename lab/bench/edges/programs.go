@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
@@ -28,8 +29,8 @@ const (
 var backboneAddr = fabric.Port{Zone: fabric.Services, Number: 1}.Addrs()[0]
 
 type contender struct {
-	name      string
-	openPorts []int // since it is no worker
+	name string
+	bare bool // it has a host with no part of Relay, which its clients reach directly
 	// command ends TLS on a port with a file that has both certificate and key.
 	command func(t *trial, port uint16, pem string, backend netip.AddrPort) ([]string, error)
 }
@@ -52,7 +53,7 @@ listen edge
   server backend %s
 `
 
-var haproxy = contender{"HAProxy", []int{feedPort, mirrorPort}, func(_ *trial, port uint16, pem string, backend netip.AddrPort) ([]string, error) {
+var haproxy = contender{"HAProxy", true, func(_ *trial, port uint16, pem string, backend netip.AddrPort) ([]string, error) {
 	path := fmt.Sprint(pem, port, ".cfg")
 	return []string{"haproxy", "-db", "-f", path}, os.WriteFile(path, fmt.Appendf(nil, haproxyConfig, pairsPerWorker+100, port, pem, backend), 0o600)
 }}
@@ -61,8 +62,25 @@ func (t *trial) beside(program string) string {
 	return filepath.Join(filepath.Dir(t.fleet.Relay), program)
 }
 
-// startProxies returns the processes of those on the first of the gateways.
-func (t *trial) startProxies(ctx context.Context, port, backendPort uint16, gateways ...lab.NodeStatus) (first []int, _ error) {
+// hosts are where the proxy runs. Every client begins on the first.
+func (t *trial) hosts() []lab.NodeStatus {
+	if t.bare {
+		return t.lab.Role(lab.Client)[1:]
+	}
+	return t.lab.Role(lab.Gateway)
+}
+
+// addrs are where clients find it.
+func (t *trial) addrs() (v4, v6 netip.Addr) {
+	if !t.bare {
+		return t.lab.VIP4, t.lab.VIP6
+	}
+	own := t.hosts()[0].Addrs
+	return own[slices.IndexFunc(own, netip.Addr.Is4)], own[slices.IndexFunc(own, netip.Addr.Is6)]
+}
+
+// startProxies returns the processes of those on the first of the hosts.
+func (t *trial) startProxies(ctx context.Context, port, backendPort uint16, hosts ...lab.NodeStatus) (first []int, _ error) {
 	dir := filepath.Dir(t.lab.CAFile)
 	pem := filepath.Join(dir, "both.pem")
 	cert, errCert := os.ReadFile(filepath.Join(dir, pki.CertFile))
@@ -72,16 +90,19 @@ func (t *trial) startProxies(ctx context.Context, port, backendPort uint16, gate
 	if err := errors.Join(errCert, errKey, errCommand, errLab, os.WriteFile(pem, append(cert, key...), 0o600)); err != nil {
 		return nil, err
 	}
-	for _, gateway := range gateways {
-		socket, err := opened.AgentSocket(gateway.Name)
-		if err != nil {
-			return nil, err
+	for i, host := range hosts {
+		var prefix []string
+		if !t.bare {
+			socket, err := opened.AgentSocket(host.Name)
+			if err != nil {
+				return nil, err
+			}
+			prefix = []string{"env", "RELAY_AGENT=" + socket}
 		}
-		prefix := []string{"env", "RELAY_AGENT=" + socket}
-		if t.Compare && gateway.Name == source {
+		if t.Compare && i == 0 {
 			prefix = append(prefix, "taskset", "-c", fmt.Sprint(t.cores[0]))
 		}
-		pids, err := t.start(ctx, gateway.Name, t.workers(), port, append(prefix, argv...)...)
+		pids, err := t.start(ctx, host.Name, t.workers(), port, append(prefix, argv...)...)
 		if err != nil {
 			return nil, err
 		} else if first == nil {
@@ -139,17 +160,17 @@ func (t *trial) keepOff(pids ...int) error {
 // withAgent adds the source's agent to its proxies, since that dials for relay-edge and keeps track of its pairs.
 func (t *trial) withAgent(proxies []int) []int {
 	for _, p := range t.lab.Node(source).Processes {
-		if p.Role == "agent" && t.openPorts == nil {
+		if p.Role == "agent" && !t.bare {
 			return append([]int{p.PID}, proxies...)
 		}
 	}
 	return proxies
 }
 
-// usage measures some proxies, under the role "proxy", while f runs.
+// usage measures some proxies while f runs. The role "proxy" has all that their traffic needs.
 func (t *trial) usage(proxies []int, f func() error) (meter.Usage, error) {
 	m := meter.New(os.Getpid())
-	m.Watch("proxy", t.withAgent(proxies)...)
+	m.Watch("proxy", slices.Concat(t.withAgent(proxies), t.carriers)...)
 	before, errBefore := m.Read()
 	err := f()
 	after, errAfter := m.Read()

@@ -14,7 +14,7 @@ type Report struct {
 	Results []Result `json:"results"`
 }
 
-// A Result is how one proxy did. The CPU and memory of relay-edge include its agent's.
+// A Result is how one proxy did. The memory of relay-edge includes its agent's, and its CPU the front's too.
 type Result struct {
 	Name   string  `json:"name"`
 	Rates  Rates   `json:"rates,omitzero"`

@@ -74,8 +74,9 @@ func (t *trial) saturate(ctx context.Context) error {
 		return err
 	}
 	defer ln.Close()
+	addr, _ := t.addrs()
 	m := &mirror{block: make([]byte, 1<<20), dial: func() (net.Conn, error) {
-		return opened.DialFrom(ctx, t.lab.Role(lab.Client)[0].Name, netip.AddrPortFrom(t.lab.VIP4, mirrorPort).String())
+		return opened.DialFrom(ctx, t.lab.Role(lab.Client)[0].Name, netip.AddrPortFrom(addr, mirrorPort).String())
 	}}
 	rand.Read(m.block)
 	go func() {
@@ -83,7 +84,7 @@ func (t *trial) saturate(ctx context.Context) error {
 			go m.serve(c)
 		}
 	}()
-	proxies, err := t.startProxies(ctx, mirrorPort, mirrorPort, t.lab.Node(source))
+	proxies, err := t.startProxies(ctx, mirrorPort, mirrorPort, t.hosts()[0])
 	if err != nil {
 		return err
 	}

@@ -1,5 +1,5 @@
 // Package edges measures relay-edge, and compares it with HAProxy. Each in turn gets a fresh
-// lab, and the same clients and backends. Every client begins on gw1, and speaks TLS.
+// lab, and the same clients and backends. Every client speaks TLS, and begins on gw1, or on HAProxy's own host.
 //
 //	fill one core | connect | warm up | control | drain gw1 and cut its power | last PING
 package edges
@@ -81,14 +81,16 @@ type trial struct {
 	lab      lab.Status
 	cores    []int
 	started  []*exec.Cmd
-	agentMB  float64 // before any load has left it garbage to give back
+	carriers []int       // the links' threads, and the front's daemon
+	threaded []*exec.Cmd // each ends one of the links' threads
+	agentMB  float64     // before any load has left it garbage to give back
 	result   Result
 }
 
 func (t *trial) run(ctx context.Context) (err error) {
-	options := lab.Options{Gateways: 4, Fronts: 4, Clients: 1, Workers: 1, EchoOnly: true, Egress: true, OpenPorts: t.openPorts}
+	options := lab.Options{Gateways: 4, Fronts: 4, Clients: 1, Workers: 1, EchoOnly: true, Egress: true}
 	if t.Compare {
-		options.Gateways, options.Fronts = 2, 1
+		options.Gateways, options.Fronts, options.Clients, options.GRO = 2, 1, 2, true
 	}
 	if t.cores, err = cores.Usable(); err != nil {
 		return err
@@ -106,11 +108,26 @@ func (t *trial) run(ctx context.Context) (err error) {
 	}
 	t.agentMB = meter.Megabytes(t.withAgent(nil))
 	if t.Compare {
+		if err := t.findCarriers(); err != nil {
+			return err
+		}
 		if err := t.saturate(ctx); err != nil {
 			return err
 		}
 	}
 	return t.serveAndDrain(ctx)
+}
+
+func (t *trial) findCarriers() (err error) {
+	path := t.hosts()[:1:1]
+	if !t.bare {
+		path = append(path, t.lab.Role(lab.Front)...)
+	}
+	t.carriers, err = t.fitCards(path...)
+	for _, front := range path[1:] {
+		t.carriers = append(t.carriers, front.PIDs...)
+	}
+	return err
 }
 
 func (t *trial) targets() []lab.NodeStatus { return t.lab.Role(lab.Gateway)[1:] }

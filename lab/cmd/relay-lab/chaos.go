@@ -71,6 +71,8 @@ func addChaosFlags(cmd *cobra.Command, o *chaos.Options) {
 	f.IntVar(&o.Fleet.Gateways, "gateways", o.Fleet.Gateways, "gateways in the lab")
 	f.IntVar(&o.Fleet.Zones, "zones", 0, "zones in the lab; they add the faults kill-zone and freeze-zone")
 	f.IntVar(&o.Fleet.Routers, "routers", 0, "BGP routers in the lab; they add the faults "+strings.Join(chaos.RouterKinds(), ", "))
+	// This is off for the reason that lab.Options gives. Use it in some runs of every campaign.
+	f.BoolVar(&o.Fleet.GRO, "gro", false, "have the nodes merge packets of a wire's size")
 	// This finds faults that only connection tracking shows. It is off since it needs nftables. Use it in some runs of every campaign. No gain
 	// was measured. See journal/decisions/stricter-chaos.md.
 	f.BoolVar(&o.Fleet.Firewall, "firewall", false, "give gateways and fronts a stateful firewall")

@@ -39,7 +39,8 @@ connection makes another. Ctrl-C ends the traffic early. See docs/lab/machines.m
 			if w := l.Workload; l.For > client.MaxRun || min(w.Topics, w.Rate, w.Size, int(w.Round/time.Second)) < 1 || l.Share < 0 || l.Share > 255 {
 				return cli.BadUsage(fmt.Errorf("the traffic must be positive and last at most %v, and --share must be from 0 to 255", client.MaxRun))
 			}
-			l.Start, l.ServerName, l.Rejoin = time.Unix(start, 0), lab.ServerName, true
+			l.ServerName, l.Rejoin = lab.ServerName, true
+			l.Start = func() time.Time { return awaitStart(start, args[0]+".start") }
 			return runLoad(cmd.Context(), l, args[0])
 		},
 	}
@@ -50,7 +51,9 @@ connection makes another. Ctrl-C ends the traffic early. See docs/lab/machines.m
 	f.StringSliceVar(&sources, "source", nil, "this machine's `addresses`")
 	f.StringVar(&l.CAFile, "ca", "", "the `file` with the authority of the service's certificate")
 	f.IntVar(&l.Share, "share", 0, "a number that no other machine's load has")
-	f.Int64Var(&start, "start", 0, "when the traffic starts, in seconds since 1970; clients connect at once")
+	f.Int64Var(&start, "start", 0, "when the traffic starts, in seconds since 1970; clients connect at once. By default they then wait for FILE.start to hold that time")
+	f.DurationVar(&l.Workload.Quiet, "quiet", 0, "subscribers follow no topic, and send only a PING this often")
+	f.IntVar(&l.Retries, "retries", 0, "how often a client may fail to log in at first, and dial again")
 	f.DurationVar(&l.For, "for", time.Minute, "how long it runs")
 	f.IntVar(&l.Connections, "connections", 1000, "subscribers, which stay")
 	f.IntVar(&l.Busy, "busy", 0, "clients besides, which each send every 10 ms")
@@ -62,10 +65,19 @@ connection makes another. Ctrl-C ends the traffic early. See docs/lab/machines.m
 	f.IntVar(&l.Workload.Rate, "rate", 100, "bytes a second for each subscriber")
 	f.IntVar(&l.Workload.Size, "size", 500, "the mean size of an update")
 	f.DurationVar(&l.Workload.Round, "round", 10*time.Second, "the traffic repeats after this long, and each subscriber sends a request at least as often")
-	for _, name := range []string{"vip4", "backbone", "source", "start"} {
+	for _, name := range []string{"vip4", "backbone", "source"} {
 		_ = cmd.MarkFlagRequired(name) // fails only for an unknown flag
 	}
 	return cmd
+}
+
+// awaitStart returns start, or if that is zero, what the file comes to hold. Nobody knows beforehand how long millions take to connect.
+func awaitStart(start int64, path string) time.Time {
+	for ; start == 0; time.Sleep(100 * time.Millisecond) {
+		text, _ := os.ReadFile(path) // it is not there yet
+		_, _ = fmt.Sscanf(string(text), "%d\n", &start)
+	}
+	return time.Unix(start, 0)
 }
 
 func runLoad(ctx context.Context, l machines.Load, path string) error {

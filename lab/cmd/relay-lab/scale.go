@@ -82,7 +82,7 @@ func newStandInsCommand() *cobra.Command {
 	var s scale.StandIns
 	cmd := &cobra.Command{
 		Use:   "stand-ins",
-		Short: "Play thousands of daemons against a real store of three, and report its load",
+		Short: "Have thousands of daemons join a real store of three, roll and lose a sixth, and report its load",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := s.Validate(); err != nil {
@@ -94,8 +94,8 @@ func newStandInsCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.IntVar(&s.Gateways, "gateways", 500, "stand-ins for agents")
 	f.IntVar(&s.Fronts, "fronts", 40, "stand-ins for fronts")
-	f.Float64Var(&s.Changes, "changes", 2, "changes of a gateway's record each second; a roll makes five for each gateway")
-	f.Float64Var(&s.Claims, "claims", 100, "writes of new claims each second")
-	f.DurationVar(&s.For, "for", 10*time.Second, "how long to measure at rest, and again with those writes")
+	f.IntVar(&s.Rolled, "rolled", 40, "gateways that take their turn in the roll")
+	f.IntVar(&s.Parallel, "parallel", 4, "how many of those are out at once")
+	f.DurationVar(&s.For, "for", 10*time.Second, "how long to measure at rest")
 	return cmd
 }

@@ -31,6 +31,8 @@ type Expectations struct {
 	// FullQueue says that the gateways' links drop what does not fit. The trace must then go on
 	// until the clients have everything that was sent before the last move.
 	FullQueue bool
+	// PathMTU, if set, is that to which the clients' path was narrowed while they were connected.
+	PathMTU int
 
 	// For a run with faults.
 	// Lost, if set, reports whether one life of a flow died with its host or worker, and when.
@@ -70,6 +72,9 @@ func Check(trace Trace, expect Expectations) Summary {
 		summary.Segments += len(segments)
 		for _, life := range trace.Lives(flow, expect.Unheard) {
 			c := connection{maxMoves: expect.MaxMoves, fullQueue: expect.FullQueue, mayClose: expect.Left[flow.Client], unheard: unheard, broken: map[Rule]Segment{}}
+			if flow.Client.Addr().Is6() {
+				c.pathMTU = uint32(expect.PathMTU)
+			}
 			c.passed = func(from, to time.Duration) bool { return expect.Passed != nil && expect.Passed(flow, from, to) }
 			if expect.Lost != nil {
 				c.lostSince, c.lost = expect.Lost(flow, life)

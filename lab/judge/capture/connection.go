@@ -12,6 +12,7 @@ import (
 type connection struct {
 	maxMoves  int
 	fullQueue bool
+	pathMTU   uint32 // zero unless it narrowed, and the connection is over IPv6
 	mayClose  bool
 	lost      bool
 	lostSince time.Duration
@@ -83,10 +84,16 @@ func (c *connection) changeSender(first, last, s Segment, rest []Segment) {
 
 // maySkip reports whether the segments before s can have been numbered, and never have reached a link.
 //
-// A queue that has room for the start of a batch drops the rest, and tells TCP that it took it all.
+// A queue that has room for the start of a batch drops the rest, and tells TCP that it took it all. IPv6 does the
+// opposite once another connection has found the path narrower: it drops a batch's full segments, and sends its tail.
 func (c *connection) maySkip(last, s Segment) bool {
+	const headers = ipv6Len + tcpLen + 12 // with timestamps
+	gap := s.Seq - c.before.end
+	if c.pathMTU > 0 && gap+headers > c.pathMTU && gap <= maxBatch && s.Length > 0 && s.Length+headers <= c.pathMTU {
+		return true
+	}
 	if c.fullQueue || c.passed(c.leading.Time, s.Time) {
-		return s.Seq-c.before.end <= maxBatch
+		return gap <= maxBatch
 	}
 	return c.unheard(last.Gateway, c.leading.Time, s.Time) || c.unheard(s.Gateway, last.Time, s.Time)
 }

@@ -19,6 +19,9 @@ func (t Trace) Lives(flow Flow, unheard Unheard) [][]Segment {
 		}
 	}
 	all = append(all, segments[start:])
+	for i := range all {
+		all[i] = withoutSpareAnswers(all[i])
+	}
 	for i := 0; unheard != nil && i < len(all); i++ {
 		if all[i] = t.withoutLosers(all[i], unheard); i > 0 {
 			all[i-1], all[i] = t.returnLeftovers(all[i-1], all[i], unheard)

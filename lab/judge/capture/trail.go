@@ -73,8 +73,12 @@ func readTunnelled(frame []byte) (Hop, []byte) {
 	if ip[0] != 0x45 || ip[9] != protocolUDP || binary.BigEndian.Uint16(ip[ipv4Len+2:]) != datapath.TunnelPort {
 		return Hop{}, nil
 	}
-	const slotCopy = 0x4000
-	slot, epoch := binary.BigEndian.Uint16(ip[tunnelLen-6:]), binary.BigEndian.Uint32(ip[tunnelLen-4:])
+	const slotCopy, untaggedBits = 0x40, 1<<18 - 1 // see bpf/packet/seal.h
+	header := ip[tunnelLen-8:]
+	slot, epoch := header[1], binary.BigEndian.Uint32(header[4:])&untaggedBits
+	if isSealed := header[0] != 1; !isSealed {
+		slot = header[2]
+	}
 	return Hop{From: [4]byte(ip[12:]), To: [4]byte(ip[16:]), Spare: slot&slotCopy != 0 && epoch == 0}, ip[tunnelLen:]
 }
 

@@ -66,6 +66,10 @@ func TestOnlyACopyWithNoEpochIsSpare(t *testing.T) {
 		{1, 1, 0x41, 2, 0, 0, 0, 0}: true,
 		{1, 1, 0x41, 2, 0, 0, 0, 7}: false, // a successor's copy
 		{1, 0, 0x01, 2, 0, 0, 0, 0}: false,
+
+		{0x46, 0xc1, 2, 0xc1, 0xab, 0xcc, 0, 0}: true, // sealed
+		{0x46, 0xc1, 2, 0xc1, 0xab, 0xcc, 0, 7}: false,
+		{0x04, 0x81, 0x42, 1, 0xab, 0xcc, 0, 0}: false,
 	} {
 		frame := make([]byte, ethernetLen+tunnelLen)
 		ip := frame[ethernetLen:]

@@ -45,7 +45,7 @@ func (c *conn) join(follow func(*history.History) []byte) error {
 	if h.Role != history.Echoer {
 		lines = append(lines, h.Login(history.Untimed))
 	}
-	if h.Role == history.Subscriber {
+	if h.Role == history.Subscriber && c.process.plan.Quiet == 0 {
 		lines = append(lines, follow(h), h.SubscribeOwn(history.Untimed))
 	}
 	if err := c.exchange(append(lines, h.Ping(history.Untimed))...); err != nil {

@@ -36,6 +36,8 @@ type Spec struct {
 	RequestEvery time.Duration `json:"request_every_ns,omitempty"`
 	// FirstTopic keeps apart the feeds of several loads on one fleet.
 	FirstTopic int `json:"first_topic,omitempty"`
+	// Quiet, if set, has subscribers follow no topic, and send only a PING that often.
+	Quiet time.Duration `json:"quiet_ns,omitempty"`
 	// EchoEvery, if set, replaces Tidewater's traffic: each client asks the echo service for a line that often.
 	EchoEvery time.Duration `json:"echo_every_ns,omitempty"`
 }
@@ -79,6 +81,9 @@ func (p *Plan) newFeed(topic int) Stream {
 // Requests is what a client sends unprompted. An event with a size is a PUB on
 // the stream's topic, which is the client's alone; one without is a PING.
 func (p *Plan) Requests(client int) Stream {
+	if p.Quiet > 0 {
+		return Stream{Topic: User(client), round: p.Quiet, events: []Event{{Due: time.Duration(p.Pick(client, "phase", int(p.Quiet)))}}}
+	}
 	perSecond := p.updatesPerSecond() / updatesPerRequest
 	if p.RequestEvery > 0 {
 		perSecond = 1 / p.RequestEvery.Seconds()

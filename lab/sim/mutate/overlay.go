@@ -68,8 +68,8 @@ func build(dir string, mutations []*mutation) error {
 			edits[s.file] = append(edits[s.file], insertions(m, s)...)
 			files[filepath.Join(filepath.Dir(s.file), "mutation.go")] = fmt.Appendf(nil, switchSource, m.pkg)
 		}
-		if m.test != "" && !slices.Contains(packages, corePackages+m.pkg) {
-			packages = append(packages, corePackages+m.pkg)
+		if m.test != "" && !slices.Contains(packages, pathOf(m.pkg)) {
+			packages = append(packages, pathOf(m.pkg))
 		}
 	}
 	for name, all := range edits {

@@ -14,10 +14,15 @@ import (
 	"strings"
 )
 
-const (
-	corePackages = "github.com/tidewater/relay/server/internal/core/"
-	simPackage   = "github.com/tidewater/relay/server/lab/sim"
-)
+const simPackage = "github.com/tidewater/relay/server/lab/sim"
+
+// pathOf takes a list's name. All but one are of the core.
+func pathOf(pkg string) string {
+	if pkg == "repair" {
+		return "github.com/tidewater/relay/server/internal/kernel/repair"
+	}
+	return "github.com/tidewater/relay/server/internal/core/" + pkg
+}
 
 // A site is a statement or an expression in a function.
 type site struct {
@@ -31,9 +36,9 @@ func (s site) matches(m *mutation) bool {
 	return s.function == m.function && s.code == m.code && s.statement == (m.change == skip)
 }
 
-// sitesOf parses a package of the core.
+// sitesOf parses a package.
 func sitesOf(pkg string) (sites []site, err error) {
-	list := exec.Command("go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, corePackages+pkg)
+	list := exec.Command("go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, pathOf(pkg))
 	list.Stderr = os.Stderr
 	files, err := list.Output()
 	if err != nil {

@@ -32,9 +32,10 @@ const (
 	tardy  = "tardy"  // ends its own stream at once, and reads when its stdin closes
 	stuck  = "stuck"  // likewise reads only then, hands off meanwhile, and prints what it has read and how that ended
 
-	// These two print what they have read, however the connection ends.
+	// These print what they have read, however the connection ends.
 	thorough = "thorough"
-	curt     = "curt" // ends its own stream at once
+	curt     = "curt"     // ends its own stream at once
+	meddling = "meddling" // has had its sockets' descriptors, so none is lent in place
 )
 
 func TestMain(m *testing.M) {
@@ -59,6 +60,10 @@ func runClerk(manner string) {
 }
 
 func takeOrder(c relay.Conn, manner string) {
+	if manner == meddling {
+		raw, _ := c.(syscall.Conn).SyscallConn()
+		_ = raw.Control(func(uintptr) {})
+	}
 	if manner == stuck {
 		readWhenFree(c)
 		return
@@ -74,7 +79,7 @@ func takeOrder(c relay.Conn, manner string) {
 	case errors.Is(err, relay.ErrMoving):
 		c.Unread(order)
 		_ = c.Handoff(nil)
-	case err == nil, manner == thorough, manner == curt:
+	case err == nil, manner == thorough, manner == curt, manner == meddling:
 		fmt.Printf("%s\n", order)
 	}
 }

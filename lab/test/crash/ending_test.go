@@ -46,15 +46,19 @@ type office struct {
 func newOffice(t *testing.T, manner string) *office {
 	o := &office{stage: newStage(t, 2), clerks: map[string]*clerk{}, said: make(chan string, 100)}
 	for _, g := range []string{o.source, o.target} {
-		c := o.hire(g, manner)
-		o.clerks[g] = c
-		go func() {
-			for line, err := c.stdout.ReadString('\n'); err == nil; line, err = c.stdout.ReadString('\n') {
-				o.said <- strings.TrimSpace(line)
-			}
-		}()
+		o.employ(g, manner)
 	}
 	return o
+}
+
+func (o *office) employ(gateway, manner string) {
+	c := o.hire(gateway, manner)
+	o.clerks[gateway] = c
+	go func() {
+		for line, err := c.stdout.ReadString('\n'); err == nil; line, err = c.stdout.ReadString('\n') {
+			o.said <- strings.TrimSpace(line)
+		}
+	}()
 }
 
 // interrupt connects a client, which sends first, and drains until an agent comes to the order's point with it.

@@ -24,6 +24,7 @@ func TestALabsWorkerCannotBindASocketThatItHasLent(t *testing.T) {
 		t.Skip(err)
 	}
 	f := startOnOne(t)
+	f.restartAgentWithoutBTF("gw1") // a socket that is read in place is never in repair mode
 	clients := crowd.Gather(t, f.Fleet, 10)
 	var kept []int
 	for _, p := range f.MustStatus().Node("gw1").Processes {

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater/relay/server/lab/judge/survey"
 	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
@@ -104,7 +105,7 @@ func (f fleet) dialMany(n int) (echo func()) {
 
 // sockets counts a node's echo sockets in one state.
 func (f fleet) sockets(node, state string) int {
-	return strings.Count(f.run(node, "", "ss", "-Htn", "state", state, "sport", "=", ":7000"), "\n")
+	return strings.Count(survey.WithoutUnplugged(f.run(node, "", "ss", "-Htn", "state", state, "sport", "=", ":7000")), "\n")
 }
 
 func (f fleet) run(node, stdin string, argv ...string) string {

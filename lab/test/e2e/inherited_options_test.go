@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -89,7 +90,9 @@ func TestABacklogIsGuardedFromBeforeTheVote(t *testing.T) {
 	})
 	client := crowd.Dial(t, f.Fleet, netip.AddrPortFrom(crowd.EchoAddrs(f.Fleet)[0].Addr(), appPort))
 	defer client.Close()
-	for server := <-conns; server.Backlog() < 5<<20; { // more than the kernel's buffer can grow by
+	server := <-conns
+	worker.KeepNarrow(server)      // or the backlog is the kernel's, and needs no guard
+	for server.Backlog() < 5<<20 { // more than the kernel's buffer can grow by
 		must(server.Write(make([]byte, 64<<10)))
 	}
 	f.MustRelay("drain", "gw1")

@@ -88,6 +88,9 @@ func TestRunningOutOfDescriptorsUnawaresLosesNothing(t *testing.T) {
 	for _, who := range []string{"gw1 worker", "gw2 worker", "gw1 agent", "gw2 agent"} {
 		t.Run(who, func(t *testing.T) {
 			f, n := startWithBuckets(t, 16), 100
+			if strings.HasPrefix(who, "gw1") {
+				f.restartAgentWithoutBTF("gw1") // or its quiet sockets would need no descriptors
+			}
 			f.MustRelay("drain", "gw2")
 			f.MustRelay("undrain", "gw2")
 			switch who {
@@ -110,6 +113,49 @@ func TestRunningOutOfDescriptorsUnawaresLosesNothing(t *testing.T) {
 			f.holdsAll(n)
 		})
 	}
+}
+
+// restartAgentWithoutBTF leaves an agent that cannot read sockets in place, as on a kernel that was built without that.
+func (f fleet) restartAgentWithoutBTF(gateway string) {
+	listeners := f.gateway(gateway).Listeners
+	f.MustRelay("lab", "fault", "kill-agent", gateway)
+	restart := f.RelayCommand("lab", "fault", "restart-agent", gateway)
+	restart.Args = append([]string{"unshare", "--mount", "sh", "-c", `mount --bind /dev/null /sys/kernel/btf/vmlinux && exec "$@"`, "-", restart.Path}, restart.Args[1:]...)
+	restart.Path = must(exec.LookPath("unshare"))
+	expectFailure(f.t, labtest.Run(f.t, restart), 0)
+	eventually(f.t, "its workers had linked", func() bool { return f.gateway(gateway).Listeners == listeners })
+}
+
+// Most of its sockets need no descriptor, and those that have left are closed as soon as one is missed.
+func TestAWorkerThatHasRunOutOfDescriptorsIsDrainedInPlace(t *testing.T) {
+	f := startWithBuckets(t, 16)
+	f.MustRelay("drain", "gw2")
+	left, _ := f.useSmallWorker("gw1", 140)
+	f.MustRelay("undrain", "gw2")
+	room := left()
+	clients := crowd.Gather(t, f.Fleet, room)
+	f.MustRelay("drain", "gw1")
+	if c := f.gateway("gw1").Counters; c["connections_read_in_place"] == 0 {
+		t.Errorf("none was read in place: %v", c)
+	}
+	eventually(t, "it had its descriptors back", func() bool { return left() >= room })
+	f.powerOff("gw1")
+	clients.Check()
+}
+
+// Whether or not its drain gets through, which depends on what else it needs them for.
+func TestAnAgentThatHasRunOutOfDescriptorsLosesNothingThatItReadsInPlace(t *testing.T) {
+	f := startWithBuckets(t, 16)
+	f.MustRelay("drain", "gw2")
+	f.MustRelay("undrain", "gw2")
+	clients := crowd.Gather(t, f.Fleet, 100)
+	f.starveAgent("gw1")
+	f.Relay("drain", "gw1", "--within", "3s")
+	if c := f.gateway("gw1").Counters; c["connections_read_in_place"] == 0 {
+		t.Errorf("none was read in place: %v", c)
+	}
+	clients.Check()
+	f.holdsAll(100)
 }
 
 // A full source lends with its spares, and if each is sent on before the last is taken, nothing runs out.
@@ -152,10 +198,16 @@ func startWithBuckets(t *testing.T, buckets int) fleet {
 	return fleet{labtest.Start(t, lab.Options{Gateways: 2, Fronts: 2, Workers: 2, Buckets: buckets}), t}
 }
 
-func TestAgentsWithFewDescriptorsTakeTurns(t *testing.T) {
+func TestAgentsWithFewDescriptorsTakeTurns(t *testing.T) { drainWithFewDescriptors(t, "gw1", "gw2") }
+
+func TestATargetWithFewerDescriptorsThanItsSourceIsFilled(t *testing.T) {
+	drainWithFewDescriptors(t, "gw2")
+}
+
+func drainWithFewDescriptors(t *testing.T, short ...string) {
 	f := startWithBuckets(t, 64)
 	clients := crowd.Gather(t, f.Fleet, 1000)
-	for _, gateway := range []string{"gw1", "gw2"} {
+	for _, gateway := range short {
 		f.MustRelay("lab", "fault", "kill-agent", gateway)
 		expectFailure(t, labtest.Run(t, limited(f.RelayCommand("lab", "fault", "restart-agent", gateway), 256)), 0)
 	}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"os/exec"
@@ -11,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cilium/ebpf"
+
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
@@ -58,6 +62,43 @@ func TestASuccessorResetsTheClientsThatItHasSeenAtTheVerdict(t *testing.T) {
 	awaitResets(t, lost)
 	r.MustRelay("lab", "exec", "client1", "--", "nft", "delete table inet mute")
 	r.ExpectEchoes(kept)
+}
+
+// The last gateway cannot tell which of the two has a client, in the buckets that went by way of the second.
+func TestTheClientsOfADeadGatewayAreResetAtTheVerdictThoughItsSuccessorDiedToo(t *testing.T) {
+	r := rig.Start(t, lab.Options{Gateways: 3, Fronts: 1, Workers: 1, EchoOnly: true, Grace: time.Hour})
+	lost, rest := r.Split(96, "gw1")
+	kept, _ := r.Partition(rest, "gw3")
+	for _, gateway := range []string{"gw1", "gw2"} {
+		r.Do("kill", gateway)
+		r.AwaitService()
+	}
+	for _, c := range lost {
+		_, err := c.Write([]byte{1})
+		r.Check(err)
+	}
+	waiting, err := ebpf.LoadPinnedMap(r.Pin("gw3", "gate/waiting"), nil)
+	r.Check(err)
+	defer waiting.Close()
+	r.Eventually("gw3 had a note of each", func() bool {
+		return !slices.ContainsFunc(lost, func(c net.Conn) bool { return !isWaiter(waiting, c) })
+	})
+	r.MustRelay("lab", "exec", "client1", "--", "nft", "table inet mute { chain out { type filter hook output priority 0; meta l4proto tcp drop; }; }")
+	r.MustRelay("dead", "gw1")
+	r.MustRelay("dead", "gw2")
+	awaitResets(t, lost)
+	r.MustRelay("lab", "exec", "client1", "--", "nft", "delete table inet mute")
+	r.ExpectEchoes(kept)
+}
+
+func isWaiter(waiting *ebpf.Map, c net.Conn) bool {
+	key := struct {
+		Bits uint32
+		Flow steering.FlowKey
+	}{Flow: steering.Flow{Client: rig.ClientAddr(c), Service: c.RemoteAddr().(*net.TCPAddr).AddrPort()}.Key()}
+	key.Bits = 8 * uint32(binary.Size(key.Flow))
+	note, _ := waiting.LookupBytes(key)
+	return note != nil
 }
 
 // Its own front never hears of its death. It has things to say when it is back, and in the partition it reaches its clients throughout.

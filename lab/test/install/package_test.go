@@ -57,6 +57,16 @@ func TestThePackage(t *testing.T) {
 		}
 	})
 
+	t.Run("has the page that each unit names", func(t *testing.T) {
+		units, _ := filepath.Glob(root + "/usr/lib/systemd/system/*.service") // the pattern is good
+		for _, unit := range units {
+			page := readUnit(t, strings.TrimSuffix(filepath.Base(unit), ".service"))["Documentation"][0]
+			if _, err := os.Stat(root + strings.TrimPrefix(page, "file:")); err != nil {
+				t.Errorf("%s names %s", filepath.Base(unit), page)
+			}
+		}
+	})
+
 	t.Run("makes certificates", func(t *testing.T) {
 		dir := t.TempDir()
 		run(t, relay, "certs", "authority", dir+"/ca")

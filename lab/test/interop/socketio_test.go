@@ -58,17 +58,21 @@ func TestSocketIOOnTwoBackendsKeepsItsClientsWhileEachGatewayLosesPower(t *testi
 	}
 }
 
-// startEdge returns when the edge has told its supervisor that it serves.
 func startEdge(t *testing.T, fleet *labtest.Fleet, gateway string) program {
+	return startEdgeWith(t, fleet, gateway, "--listen", ":8000", "--backend", "198.18.3.1:9001,198.18.3.1:9002",
+		"--balance", "source", "--check-http", "/socket.io/socket.io.js")
+}
+
+// startEdgeWith returns when the edge has told its supervisor that it serves.
+func startEdgeWith(t *testing.T, fleet *labtest.Fleet, gateway string, args ...string) program {
 	supervisor, err := net.ListenPacket("unixgram", filepath.Join(t.TempDir(), "n"))
 	agent, errAgent := fleet.AgentSocket(gateway)
 	if err = errors.Join(err, errAgent); err != nil {
 		t.Fatal(err)
 	}
 	defer supervisor.Close()
-	edge := startProgram(t, fleet.Command(gateway, "env", "RELAY_AGENT="+agent, "NOTIFY_SOCKET="+supervisor.LocalAddr().String(),
-		filepath.Join(labtest.BinDir(t), "relay-edge"), "--listen", ":8000", "--backend", "198.18.3.1:9001,198.18.3.1:9002",
-		"--balance", "source", "--check-http", "/socket.io/socket.io.js"))
+	edge := startProgram(t, fleet.Command(gateway, append([]string{"env", "RELAY_AGENT=" + agent, "NOTIFY_SOCKET=" + supervisor.LocalAddr().String(),
+		filepath.Join(labtest.BinDir(t), "relay-edge")}, args...)...))
 	said := make([]byte, 100)
 	_ = supervisor.SetReadDeadline(time.Now().Add(patience))
 	if n, _, err := supervisor.ReadFrom(said); string(said[:n]) != "READY=1" {

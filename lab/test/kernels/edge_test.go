@@ -5,11 +5,13 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"strconv"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/fabric"
+	"github.com/tidewater/relay/server/lab/judge/survey"
 	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
@@ -17,7 +19,7 @@ import (
 // startEdge follows docs/guides/edge.md. Its legs are IPv6, and those that come from the lab's edge are IPv4.
 const startEdge = `echo '  allow-backend: [%[1]v, "%[2]v"]' >>/etc/relay/relay.yaml
 systemctl restart relay-agent
-printf 'backend: "[%[2]v]:7001"\nlisteners: [{listen: ":7020"}, {listen: ":7021"}, {listen: ":7022"}]\n' >/etc/relay/edge.yaml
+printf 'access-log: /var/log/relay/edge.log\nbackend: "[%[2]v]:7001"\nlisteners: [{listen: ":7020"}, {listen: ":7021"}, {listen: ":7022"}]\n' >/etc/relay/edge.yaml
 cp -r /etc/systemd/system/relay-echo@.service.d /etc/systemd/system/relay-edge@.service.d
 systemctl daemon-reload
 systemctl start relay-edge@1
@@ -50,14 +52,23 @@ func TestPairsMoveToAndFromTheOldestKernel(t *testing.T) {
 	u.MustRelay("drain", onHostKernel)
 	fromGuest := crowd.Of(t, each, join)
 	fromHost.Check()
-	if legs := u.guest.run("ss -Htn state established dport = :7001 | wc -l"); legs != strconv.Itoa(2*each) {
-		t.Fatalf("the guest has %s legs, want %d", legs, 2*each)
+	if legs := u.legsInGuest(); len(legs) != 2*each {
+		t.Fatalf("the guest has %d legs, want %d: %q", len(legs), 2*each, legs)
 	}
+	crowd.Of(t, 1, join).Disperse()
+	u.guest.run("until grep -q :7021 /var/log/relay/edge.log; do sleep 1; done") // which the unit's sandbox must allow
 	u.MustRelay("undrain", onHostKernel)
 	u.MustRelay("drain", inGuest)
 	u.guest.PowerOff()
 	fromHost.Check()
 	fromGuest.Check()
+}
+
+// legsInGuest leaves out the edge's health checks, which come from the gateway's own address.
+func (u *upgrade) legsInGuest() []string {
+	own := u.MustStatus().Node(inGuest).Addrs
+	listed := u.guest.run(fmt.Sprintf("ss -Htn state established 'dport = :7001 and not src %v and not src [%v]'", own[0], own[1]))
+	return slices.Collect(strings.Lines(survey.WithoutUnplugged(listed)))
 }
 
 func (u *upgrade) startEchoBackend(addr string) {

@@ -1,6 +1,7 @@
 package known
 
 import (
+	"context"
 	"syscall"
 	"testing"
 	"time"
@@ -27,12 +28,20 @@ func TestNorIfAnEarlierOneWasRemovedFromItsAddress(t *testing.T) {
 
 // The new key alone would deny it a lease, but a stopped daemon can hold that up.
 func TestNorIfTheKeyHasNotChangedSinceItsRemoval(t *testing.T) {
-	inTheStore := func(r *rig.Rig) {
-		r.Eventually("gw1 was removed", func() bool { return r.Store.RemoveGateway(t.Context(), r.Record("gw1")) == nil })
-	}
 	if n := sentToAfterRemoval(t, true, inTheStore); n > 0 {
 		t.Errorf("it sent to %d of its old clients", n)
 	}
+}
+
+// Here no second memory arrives either, so only the first restoration can deny it.
+func TestNorIfNeitherAKeyNorALaterMemoryDeniesIt(t *testing.T) {
+	if n := sentToAfterRemoval(t, false, inTheStore); n > 0 {
+		t.Errorf("it sent to %d of its old clients", n)
+	}
+}
+
+func inTheStore(r *rig.Rig) {
+	r.Eventually("gw1 was removed", func() bool { return r.Store.RemoveGateway(context.Background(), r.Record("gw1")) == nil })
 }
 
 func byCommand(r *rig.Rig) { r.MustRelay("remove", "gw1") }

@@ -20,6 +20,7 @@ const clients = 200
 func TestPrometheusFollowsADrainAndItsAlertsFire(t *testing.T) {
 	f := labtest.Start(t, lab.Options{Gateways: 3, Fronts: 2, Workers: 2, SteeringSkew: 400 * time.Millisecond, Grace: rig.ShortGrace})
 	w := watch(t, f)
+	w.startEdge()
 	t.Run("drain", func(t *testing.T) { // the crowd leaves with it, before gateways die undrained
 		c := crowd.Gather(t, f, clients)
 		(&watched{f, w.In(t), t}).drain()
@@ -106,7 +107,12 @@ func (w *watched) checkDocumented() {
 	served, reference := map[string]bool{}, read(w.t, "docs/reference/monitoring.md")
 	for _, labels := range series {
 		name := family.ReplaceAllString(labels["__name__"], "$1")
-		if served[name] = true; !strings.Contains(reference, "`"+name) {
+		served[name] = true
+		if short, ofEdge := strings.CutPrefix(name, "relay_edge_"); ofEdge {
+			if !strings.Contains(read(w.t, "docs/reference/edge.md"), "`"+short+"`") {
+				w.t.Errorf("docs/reference/edge.md does not list %s", short)
+			}
+		} else if !strings.Contains(reference, "`"+name) {
 			w.t.Errorf("docs/reference/monitoring.md does not list %s", name)
 		}
 	}

@@ -6,9 +6,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
@@ -48,5 +51,34 @@ func TestTheEdgeRefusesABackendThatTheAgentDoesNotAllow(t *testing.T) {
 		if line := awaitLine("reloaded"); strings.Contains(line, "INFO reloaded") != passes {
 			t.Errorf("%s: the reload said %q", backend, line)
 		}
+	}
+}
+
+func TestNoDrainFillsAGatewayThatIsCutOffFromOneRoute(t *testing.T) {
+	// The route to port 9 is down for all, which must hide nothing.
+	const settings = `listeners:
+  - {listen: ":8000", http: true, backend: "%[1]v:%[2]d", routes: [{path: /ws, backend: "%[1]v:9002"}, {path: /gone, backend: "%[1]v:9"}]}`
+	w := newWorldOf(t, lab.Options{Gateways: 3, Fronts: 1, EchoOnly: true, Egress: true}, func(w *world, gateway string) {
+		switch gateway {
+		case "gw1":
+			w.listen(9002)
+		case "gw2":
+			w.shell(gateway, "ip rule add ipproto tcp dport 9002 blackhole")
+		}
+		w.startEdgeWith(gateway, fmt.Sprintf(settings, backbone[0], backendPort), nil)
+	})
+	buckets := func(gateway string) string {
+		status := w.MustRelay("status")
+		for giveUp := time.Now().Add(patience); !regexp.MustCompile(`:8000 +3 +/ws .* down on gw2\n`).MatchString(status); status = w.MustRelay("status") {
+			if time.Now().After(giveUp) {
+				t.Fatal(status)
+			}
+		}
+		return regexp.MustCompile(`(?m)^` + gateway + ` .*`).FindString(status)
+	}
+	before := buckets("gw2")
+	t.Log(w.MustRelay("drain", "gw1"), w.MustRelay("status"))
+	if after := buckets("gw2"); !slices.Equal(strings.Fields(before), strings.Fields(after)) {
+		t.Errorf("it had\n%s\nand has\n%s", before, after)
 	}
 }

@@ -43,11 +43,17 @@ listeners:
 
 // startEdge takes pairs of a text in the settings, and what it is until a reload.
 func (w *world) startEdge(gateway string, atFirst ...string) (reload func()) {
-	certs, config := filepath.Dir(w.MustStatus().CAFile), filepath.Join(w.t.TempDir(), "edge.yaml")
+	certs := filepath.Dir(w.MustStatus().CAFile)
 	settings := fmt.Appendf(nil, edgeSettings, patience, plainPort, netip.AddrPortFrom(backbone[0], backendPort),
 		tlsPort, netip.AddrPortFrom(backbone[1], backendPort), filepath.Join(certs, pki.CertFile), filepath.Join(certs, pki.KeyFile))
+	reload, _ = w.startEdgeWith(gateway, strings.NewReplacer(atFirst...).Replace(string(settings)), settings)
+	return reload
+}
+
+// startEdgeWith takes the settings until a reload, and those after it.
+func (w *world) startEdgeWith(gateway, first string, settings []byte) (reload func(), _ *os.Process) {
+	config := filepath.Join(w.t.TempDir(), "edge.yaml")
 	socket, err := w.AgentSocket(gateway)
-	first := strings.NewReplacer(atFirst...).Replace(string(settings))
 	w.check(errors.Join(err, os.WriteFile(config, []byte(first), 0o600)))
 	cmd := w.Command(gateway, "env", "RELAY_AGENT="+socket, filepath.Join(labtest.BinDir(w.t), "relay-edge"), "--config", config)
 	log, err := cmd.StderrPipe()
@@ -78,7 +84,7 @@ func (w *world) startEdge(gateway string, atFirst ...string) (reload func()) {
 		if w.check(cmd.Process.Signal(syscall.SIGHUP)); !<-done {
 			w.t.Fatal("relay-edge did not reload")
 		}
-	}
+	}, cmd.Process
 }
 
 func TestAReloadThatWidensAndRemovesListenersBlocksNoDrain(t *testing.T) {

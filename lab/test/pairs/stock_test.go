@@ -34,7 +34,7 @@ func TestMosquittoAndGRPCKeepTheirClientsThroughDrainsAndPowerCuts(t *testing.T)
 	w := &world{Fleet: labtest.Start(t, lab.Options{Gateways: 3, Fronts: 2, Workers: 1, EchoOnly: true, Edge: true}), t: t}
 	status := w.MustStatus()
 	w.vips = [2]netip.Addr{status.VIP4, status.VIP6}
-	w.startMosquitto()
+	w.startMosquitto("")
 	w.startGRPC()
 	subscribers, callers := crowd.Of(t, 12, w.subscribe), crowd.Of(t, 12, w.call)
 	for _, gateway := range []string{"gw1", "gw2"} {
@@ -45,9 +45,9 @@ func TestMosquittoAndGRPCKeepTheirClientsThroughDrainsAndPowerCuts(t *testing.T)
 	}
 }
 
-func (w *world) startMosquitto() {
+func (w *world) startMosquitto(moreSettings string) {
 	config := filepath.Join(w.t.TempDir(), "mosquitto.conf")
-	w.check(os.WriteFile(config, fmt.Appendf(nil, "listener %d %v\nallow_anonymous true\nconnection_messages false\n", stockPort, backbone[0]), 0o600))
+	w.check(os.WriteFile(config, fmt.Appendf(nil, "listener %d %v\nallow_anonymous true\nconnection_messages false\n%s", stockPort, backbone[0], moreSettings), 0o600))
 	cmd := w.Command("backbone", "/usr/sbin/mosquitto", "-c", config)
 	log, err := cmd.StderrPipe()
 	w.check(errors.Join(err, cmd.Start()))
@@ -60,13 +60,16 @@ func (w *world) startMosquitto() {
 	w.t.Fatal("mosquitto did not start; scripts/install-test-deps.sh installs it")
 }
 
-// subscribe joins an MQTT client that publishes to a topic of its own. Unlike a library's, it cannot reconnect.
 func (w *world) subscribe(i int) (net.Conn, func(io.Reader, int) error) {
+	return w.subscribeOn(crowd.Dial(w.t, w.Fleet, netip.AddrPortFrom(w.vips[i%2], brokerPort)), i)
+}
+
+// subscribeOn joins an MQTT client that publishes to a topic of its own. Unlike a library's, it cannot reconnect.
+func (w *world) subscribeOn(c net.Conn, i int) (net.Conn, func(io.Reader, int) error) {
 	const connect, connected, publish, subscribe, subscribed = 0x10, 0x20, 0x30, 0x82, 0x90
 	packet := func(kind byte, body string) []byte {
 		return append(binary.AppendUvarint([]byte{kind}, uint64(len(body))), body...)
 	}
-	c := crowd.Dial(w.t, w.Fleet, netip.AddrPortFrom(w.vips[i%2], brokerPort))
 	exchange := func(send, want []byte) error {
 		if _, err := c.Write(send); err != nil {
 			return err

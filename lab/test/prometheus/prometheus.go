@@ -31,13 +31,14 @@ type Watcher struct {
 	Daemons map[string]string // where each node serves its metrics
 	t       testing.TB
 	client  *http.Client
+	dir     string
 }
 
 // Watch returns once every daemon has been seen to be ready. The test must be in a folder of lab/test.
 func Watch(t testing.TB, f *labtest.Fleet) *Watcher {
 	t.Helper()
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return f.Dial(ctx, addr) }
-	w := &Watcher{map[string]string{}, t, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, Timeout: time.Minute}}
+	w := &Watcher{map[string]string{}, t, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}, Timeout: time.Minute}, t.TempDir()}
 	for _, n := range f.MustStatus().Nodes {
 		if port, ok := map[lab.Role]int{lab.Gateway: monitor.AgentPort, lab.Front: monitor.FrontPort}[n.Role]; ok {
 			w.Daemons[n.Name] = fmt.Sprint(n.Addrs[0], ":", port)
@@ -46,7 +47,7 @@ func Watch(t testing.TB, f *labtest.Fleet) *Watcher {
 			w.Daemons[n.Name+alsoFront] = fmt.Sprint(n.Addrs[0], ":", monitor.FrontPort)
 		}
 	}
-	dir := t.TempDir()
+	dir := w.dir
 	w.configure(dir)
 	prometheus := f.Command("backbone", "prometheus", "--config.file", filepath.Join(dir, "prometheus.yml"),
 		"--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", addr, "--log.level", "warn")
@@ -60,7 +61,16 @@ func Watch(t testing.TB, f *labtest.Fleet) *Watcher {
 }
 
 // In returns the same Prometheus, for a subtest.
-func (w *Watcher) In(t testing.TB) *Watcher { return &Watcher{w.Daemons, t, w.client} }
+func (w *Watcher) In(t testing.TB) *Watcher { return &Watcher{w.Daemons, t, w.client, w.dir} }
+
+// AddEdge returns once a relay-edge has been seen, which serves its metrics at addr.
+func (w *Watcher) AddEdge(addr string) {
+	w.t.Helper()
+	if err := os.WriteFile(filepath.Join(w.dir, "relay-edge-targets.yml"), fmt.Appendf(nil, "- {targets: [%q]}\n", addr), 0o600); err != nil {
+		w.t.Fatal(err)
+	}
+	w.Await("relay_edge_connections")
+}
 
 // configure writes the files of deploy/prometheus, with nothing changed but their waits.
 func (w *Watcher) configure(dir string) {

@@ -50,3 +50,12 @@ func TestThreeOfNineAreEmptiedAtOnceThoughTheStoresLeaderAndAFrontDie(t *testing
 		}
 	}
 }
+
+func TestStandInsJoinRollAndLoseASixth(t *testing.T) {
+	args := append([]string{"lab", "stand-ins", "--name", labtest.ReserveBusy(t)}, strings.Fields("--gateways 24 --fronts 3 --rolled 4 --parallel 2 --for 1s")...)
+	cmd := exec.Command(filepath.Join(labtest.BinDir(t), "relay"), args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	if result := labtest.Run(t, cmd); result.Code != 0 || !strings.Contains(result.Stdout, "4 were lost") {
+		t.Fatalf("exit status %d: %s%s", result.Code, result.Stdout, result.Stderr)
+	}
+}

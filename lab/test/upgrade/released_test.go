@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/crowd"
@@ -14,7 +16,7 @@ import (
 // These are the steps of docs/guides/upgrading.md.
 func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	t.Parallel()
-	f := startReleased(t, lastRelease, lab.Options{Gateways: 3, Fronts: 2, Stores: 3, Workers: 1, Proxy: true})
+	f := startReleased(t, lastRelease, lab.Options{Gateways: 3, Fronts: 2, Stores: 3, Workers: 1, Proxy: true, GRO: true})
 	authority, err := pki.OpenAuthority(f.Dir() + "/authority")
 	check(t, err)
 	_, operator := f.Access()
@@ -88,7 +90,17 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	stale := t.TempDir()
 	check(t, os.CopyFS(stale, os.DirFS(operator)))
 	f.do("certs", "issue", "--authority", f.Dir()+"/authority", "--out", f.Dir(), "--role", "operator", "operator")
+	merges := func() bool { return f.Command("gw1", "ip", "link", "show", datapath.MergeLink).Run() == nil }
+	if merges() {
+		t.Error("gw1 was changed for the new tunnel while the fleet could still go back")
+	}
 	f.do("raise-version")
+	checkClients()
+	for deadline := time.Now().Add(time.Minute); !merges(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gw1 does not merge the tunnel's packets")
+		}
+	}
 	stores, _ := f.Access()
 	refused(t, labtest.Run(t, f.Command("gw1", current(t), "status", "--store", stores[0].String(), "--certs", stale)), "certificate")
 	refused(t, labtest.Run(t, f.Command("gw1", f.dir+"/"+lastRelease+"/relay", "drain", "gw3", "--store", stores[0].String(), "--certs", operator)),

@@ -20,7 +20,7 @@ const (
 
 var (
 	daemons = []string{"relay", "relay-store"}
-	workers = []string{"echo", "tidewater", "relay-proxy"}
+	workers = []string{"echo", "tidewater", "relay-proxy", "relay-edge"}
 )
 
 // launcher stands for each program. It runs the build that was last installed.
@@ -31,8 +31,9 @@ exec "$0.installed" "$@"
 // A mixedFleet is a lab that starts each program from the build that was last installed. Its operator has this build.
 type mixedFleet struct {
 	*labtest.Fleet
-	t   *testing.T
-	dir string
+	t      *testing.T
+	dir    string
+	source string // of the release
 }
 
 // startReleased starts a fleet of the programs that a commit builds.
@@ -40,11 +41,12 @@ func startReleased(t *testing.T, commit string, options lab.Options) mixedFleet 
 	if out, err := exec.Command("git", "-C", labtest.Root(), "cat-file", "-e", commit+"^{commit}").CombinedOutput(); err != nil {
 		t.Skipf("this checkout's history lacks the release %s: %v: %s", commit, err, out)
 	}
-	f, source := mixedFleet{t: t, dir: t.TempDir()}, t.TempDir()
+	source := t.TempDir()
+	f := mixedFleet{t: t, dir: t.TempDir(), source: source}
 	run(t, labtest.Root(), "git", "archive", "--output", source+"/source.tar", commit)
 	run(t, source, "tar", "-xf", "source.tar")
 	run(t, source, "go", "build", "-buildvcs=false", "-ldflags=-s", "-o", filepath.Join(f.dir, commit)+"/",
-		"./server/cmd/...", "./proxy/cmd/relay-proxy", "./examples/echo", "./examples/tidewater")
+		"./server/cmd/...", "./proxy/cmd/...", "./examples/echo", "./examples/tidewater")
 	check(t, os.Mkdir(filepath.Join(f.dir, thisBuild), 0o755))
 	check(t, os.WriteFile(source+"/launcher", []byte(launcher), 0o644))
 	for _, program := range append(daemons, workers...) {

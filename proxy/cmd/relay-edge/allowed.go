@@ -42,7 +42,7 @@ func (s *settings) checkAllowed() (leavesNone bool, _ error) {
 	}
 	var forbidden []string
 	for _, r := range s.routes {
-		leavesNone = leavesNone || !slices.ContainsFunc(dialled(r), isAllowed)
+		leavesNone = leavesNone || len(dialled(r)) > 0 && !slices.ContainsFunc(dialled(r), isAllowed)
 		forbidden = append(forbidden, slices.DeleteFunc(dialled(r), isAllowed)...)
 	}
 	if slices.Sort(forbidden); len(forbidden) == 0 {
@@ -54,9 +54,11 @@ func (s *settings) checkAllowed() (leavesNone bool, _ error) {
 
 // dialled leaves out the backends that are retired.
 func dialled(r edge.Route) (addresses []string) {
-	for _, e := range r.Backends {
-		if e.Retire == 0 {
-			addresses = append(addresses, e.Address)
+	for _, rule := range r.AllRules() {
+		for _, e := range rule.Backends {
+			if e.Retire == 0 {
+				addresses = append(addresses, e.Address)
+			}
 		}
 	}
 	return addresses

@@ -20,16 +20,31 @@ const maxWeight = 1000
 // A backendList is a list whose items, in a file, may also be mappings with an entry's keys.
 type backendList struct {
 	entries *[]pool.Entry
+	none    *bool // if not nil, says whether it was given as a list with no item
 	given   bool
 }
 
-func (l *backendList) clear()           { *l.entries, l.given = nil, true }
-func (l *backendList) add(e pool.Entry) { *l.entries = append(*l.entries, e) }
+func (l *backendList) clear() {
+	*l.entries, l.given = nil, true
+	l.setNone(true)
+}
+
+func (l *backendList) add(e pool.Entry) {
+	*l.entries = append(*l.entries, e)
+	l.setNone(false)
+}
+
+func (l *backendList) setNone(none bool) {
+	if l.none != nil {
+		*l.none = none
+	}
+}
 
 func (l *backendList) Set(text string) error {
 	if !l.given {
 		l.clear()
 	}
+	l.setNone(false) // "" is more likely a template that has failed
 	for _, address := range splitList(text) {
 		l.add(pool.Entry{Address: address, Weight: 1})
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater/relay/proxy/edge/accesslog"
 	"github.com/tidewater/relay/proxy/internal/servertls"
 )
 
@@ -19,6 +20,9 @@ import (
 var wellKnown = []string{"h2", "http/1.1", "http/1.0", "mqtt"}
 
 func (s *settings) faults(now time.Time) (all []error) {
+	if err := accesslog.Check(s.accessLog); err != nil {
+		all = append(all, fmt.Errorf("access-log: %w", err))
+	}
 	for _, l := range s.listeners {
 		for _, fault := range l.faults(now) {
 			all = append(all, fmt.Errorf("%s%w", l.origin, fault))
@@ -47,6 +51,8 @@ func (l *listener) faults(now time.Time) (all []error) {
 	for _, path := range l.certs {
 		check("cert", path, servertls.CheckChainDates)
 	}
+	check("client-ca", l.clientCA, servertls.CheckAuthorityDates)
+	check("client-crl", l.clientCRL, l.checkRevoked)
 	check("backend-cert", l.backendCert, servertls.CheckChainDates)
 	check("backend-ca", l.backendCA, servertls.CheckAuthorityDates)
 	return all

@@ -29,10 +29,12 @@ func (s *settings) readFile(args []string) error {
 			return fmt.Errorf("%s: %s needs a list, each of whose items begins '- listen: ADDRESS'", f.at(key), listenersKey)
 		case key.Value == listenersKey:
 			listeners = itemsOf(value)
+		case key.Value == routesKey:
+			return f.noteRoutes(&s.common, key, value)
 		case strings.HasPrefix(key.Value, "x-"), keys.Lookup(key.Value) == nil && value.Anchor != "" && isAliased(value, top):
 			// It is there only to be referred to.
 		default:
-			return f.set(keys, key, value, listenersKey)
+			return f.set(keys, key, value, listenersKey, routesKey)
 		}
 		return nil
 	})
@@ -43,12 +45,26 @@ func (s *settings) readFile(args []string) error {
 	for _, item := range listeners {
 		l := s.common
 		l.origin = f.at(item) + ": "
-		if err := f.setAll(l.keys(), item); err != nil {
+		if err := f.readListener(&l, item); err != nil {
 			return err
 		}
 		s.listeners = append(s.listeners, l)
 	}
-	return nil
+	return f.readRoutes(&s.common)
+}
+
+func (f file) readListener(l *listener, item *yaml.Node) error {
+	keys := l.keys()
+	err := f.eachKey(item, func(key, value *yaml.Node) error {
+		if key.Value == routesKey {
+			return f.noteRoutes(l, key, value)
+		}
+		return f.set(keys, key, value, routesKey)
+	})
+	if err != nil {
+		return err
+	}
+	return f.readRoutes(l)
 }
 
 func isAliased(n, within *yaml.Node) bool {

@@ -17,6 +17,7 @@ type settings struct {
 	config      string
 	onlyCheck   bool
 	metrics     string
+	accessLog   string
 	stopTimeout time.Duration
 
 	common       listener // the only one, or what those in the file's list begin with
@@ -35,6 +36,8 @@ func (s *settings) keys() *flag.FlagSet {
 	// Metrics are off since each worker on a host needs a port of its own for them. Give one wherever workers are monitored. There is no gain
 	// to measure. See journal/decisions/edge.md.
 	flags.StringVar(&s.metrics, "metrics", s.metrics, "the `address` for /metrics")
+	// This is off since it holds clients' addresses, and a file needs rotating. Turn it on to trace a client. See journal/decisions/edge-access-log.md.
+	flags.StringVar(&s.accessLog, "access-log", s.accessLog, "a `file`, or - for stdout, that gets a line of JSON for each connection that ends")
 	// This bounds a stop, and is off since it resets connections that are well. Set it if a restart matters more. See journal/bugs/X34-beside-another-service.md.
 	flags.DurationVar(&s.stopTimeout, "stop-timeout", s.stopTimeout, "how long after SIGTERM connections may wait for another worker, before they are reset (default: no limit)")
 	return flags
@@ -91,11 +94,11 @@ func load(args []string) (*settings, error) {
 
 func (s *settings) makeRoutes() error {
 	taken := map[uint16]bool{}
-	for _, l := range s.listeners {
+	for i, l := range s.listeners {
 		route, err := l.route(s.certificates)
 		_, port, _ := splitAddress(l.listen) // route has checked it
-		if err == nil && taken[port] {
-			err = fmt.Errorf("two listeners have port %d, and a connection that moves is known by its port alone", port)
+		if err == nil && slices.ContainsFunc(s.listeners[:i], func(earlier listener) bool { return mayClash(earlier.listen, l.listen) }) {
+			err = fmt.Errorf("two listeners have port %d, so each needs an IP address of its own, and only one may have none", port)
 		}
 		if err != nil {
 			return fmt.Errorf("%s%w", l.origin, err)
@@ -115,6 +118,9 @@ func (s *settings) makeRoutes() error {
 
 func (s *settings) describe(w io.Writer) {
 	unset := []string{"", "false", "0", balance.LeastConnections.String()}
+	if s.accessLog != "" {
+		fmt.Fprintf(w, "access-log: %s\n", s.accessLog)
+	}
 	for _, l := range s.listeners {
 		fmt.Fprintf(w, "%s -> %s\n", l.listen, &backendList{entries: &l.backends})
 		l.keys().VisitAll(func(f *flag.Flag) {
@@ -122,5 +128,8 @@ func (s *settings) describe(w io.Writer) {
 				fmt.Fprintf(w, "  %s: %s\n", f.Name, value)
 			}
 		})
+		for _, r := range l.rules {
+			fmt.Fprintf(w, "  route %s\n", r)
+		}
 	}
 }

@@ -91,5 +91,16 @@ func splitAddress(address string) (host string, port uint16, _ error) {
 	return host, uint16(number), nil
 }
 
+// mayClash reports whether two listeners might have the very same address, and so share its clients.
+func mayClash(one, other string) bool {
+	host, port, _ := splitAddress(one)
+	otherHost, otherPort, _ := splitAddress(other)
+	if isAnyHost(host) || isAnyHost(otherHost) {
+		return port == otherPort && isAnyHost(host) == isAnyHost(otherHost)
+	}
+	return port == otherPort && (!isIP(host) || !isIP(otherHost) || net.ParseIP(host).Equal(net.ParseIP(otherHost)))
+}
+
+func isIP(host string) bool       { return net.ParseIP(host) != nil }
 func isAnyHost(host string) bool  { return host == "" || net.ParseIP(host).IsUnspecified() }
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

@@ -49,6 +49,8 @@ func likelyCause(text []byte) string {
 		return "; remove the lines with ```"
 	case has("*:"):
 		return "; leave the * out of an address, as in :443"
+	case has("access-log: -"):
+		return `; write "-" with its quotes`
 	case has("]:"):
 		return "; an address that begins with [ needs quotes"
 	}

@@ -53,6 +53,7 @@ type Member struct {
 	hasTwins     bool // its name has addresses in both IP families
 	verdict      health.Verdict
 	checked      bool
+	unheard      bool            // it is alone, so its verdict is Up, and it has not answered a SYN
 	noWorse      context.Context // ends when the verdict gets worse
 	worsen       context.CancelFunc
 	avoidUntil   time.Time
@@ -176,4 +177,16 @@ func (m *Member) TLS() *tls.Config {
 		config.ServerName, _ = m.entry.split()
 	}
 	return config
+}
+
+// Keeps reports whether a connection to b should get another request: b is a member, and no other is in better health.
+func (p *Pool) Keeps(b *Backend) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at := slices.IndexFunc(p.members, func(m *Member) bool { return m.Backend == b })
+	if at < 0 {
+		return false
+	}
+	verdict := p.members[at].verdict
+	return verdict == health.Up || !slices.ContainsFunc(p.members, func(m *Member) bool { return m.verdict < verdict })
 }

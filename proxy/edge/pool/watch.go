@@ -11,11 +11,15 @@ import (
 
 	"github.com/tidewater/relay/proxy/edge/header"
 	"github.com/tidewater/relay/proxy/edge/health"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/reach"
 )
 
 // suspicion is how long a backend gets no more than its share, after it has turned a client away.
 const suspicion = 10 * time.Second
+
+// knockTimeout lets one SYN be lost.
+const knockTimeout = 2 * time.Second
 
 var errNoAddress = errors.New("no backend has an address")
 
@@ -81,16 +85,23 @@ func (m *Member) Suspect() {
 	}
 }
 
-// examine spares a lone backend unless it has an HTTP check, since it is dialled whatever a check would say.
+// examine spares a lone backend unless it has an HTTP check, since it is dialled whatever a check would say. A knock tells operators of it.
 func (m *Member) examine(ctx context.Context) (health.Verdict, error) {
 	p := m.pool
 	p.mu.Lock()
-	alone := len(p.members) == 1
+	spared := len(p.members) == 1 && p.settings.CheckHTTP == ""
+	m.unheard = m.unheard && spared
 	p.mu.Unlock()
-	if alone && p.settings.CheckHTTP == "" {
-		return health.Up, nil
+	if !spared {
+		return m.check(p.settings.CheckHTTP).Run(ctx)
 	}
-	return m.check(p.settings.CheckHTTP).Run(ctx)
+	ctx, cancel := awake.WithTimeout(ctx, knockTimeout)
+	defer cancel()
+	err := reach.Knock(m.text)(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m.unheard = err != nil
+	return health.Up, nil
 }
 
 func (m *Member) check(path string) health.Check {

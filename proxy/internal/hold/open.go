@@ -158,7 +158,7 @@ func dropHopHeaders(h http.Header) {
 func (p *Proxy) resumeSocket(ws *relayws.Conn) {
 	resumed.Inc()
 	relay.ServeParkedConn(ws, func(c relay.Conn) (relay.Handler, error) {
-		saved, err := p.parseState(c.State())
+		saved, err := p.stateOf(c.State())
 		if err != nil {
 			return nil, err
 		}

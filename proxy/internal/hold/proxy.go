@@ -68,6 +68,7 @@ type Proxy struct {
 	errands           atomic.Int32 // handlers, and calls that have no connection; for Stop
 	sockets           sync.Map     // of *socket, by its ws
 	streams           sync.Map     // its keys are *stream
+	checked           checkedStates
 	stopped           atomic.Bool
 }
 

@@ -41,11 +41,6 @@ func (p *Proxy) parseState(saved []byte) (s state, err error) {
 	return s, err
 }
 
-func (p *Proxy) checkState(saved []byte) error {
-	_, err := p.parseState(saved)
-	return err
-}
-
 type outboxState struct {
 	KeepAlive   *grip.KeepAlive `json:",omitempty"`
 	KeepAliveAt moment          `json:",omitzero"`

@@ -229,7 +229,7 @@ func (l streamListener) AcceptConn() (relay.Conn, error) {
 		}
 		resumed.Inc()
 		relay.ServeParkedConn(c, func(c relay.Conn) (relay.Handler, error) {
-			saved, err := l.proxy.parseState(c.State())
+			saved, err := l.proxy.stateOf(c.State())
 			if err != nil {
 				return nil, err
 			}

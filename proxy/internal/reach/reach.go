@@ -1,9 +1,12 @@
 // Package reach tells the agent whether a proxy reaches any of its backends. A gateway
 // whose proxy does not is given no buckets, and lends those that it has to gateways whose proxies do.
+// One that misses only some route's keeps its buckets, and is given none by a gateway that reaches those.
 package reach
 
 import (
 	"context"
+	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -29,42 +32,74 @@ const (
 // A Check returns nil if it reaches its backend.
 type Check func(context.Context) error
 
+// Routes are the checks of each list of backends, by a name that is the same on every gateway.
+type Routes map[string][]Check
+
+// An agent is told what a Watcher finds.
+type agent interface {
+	SetReachesBackend(*bool)
+	SetRoutes(reached, missed uint64)
+}
+
 // A Watcher speaks for one listener. Its zero value is ready to use.
 type Watcher struct {
 	mu       sync.Mutex
 	watching bool
+	reached  map[string]bool // by route, once it has been checked
 }
 
-// Watch tells ln's agent again and again whether any of the checks passes, until ctx ends. It does not wait.
-// The last call's context must have ended, and its answer stands until there is a new one. With no checks, nothing is claimed.
-func (w *Watcher) Watch(ctx context.Context, ln relay.Listener, checks ...Check) {
-	if base, ok := worker.Beneath(ln).(interface{ SetReachesBackend(*bool) }); ok {
-		w.watch(ctx, base.SetReachesBackend, checks)
+// Watch tells ln's agent again and again of which routes any check passes, until ctx ends. It does not wait.
+// The last call's context must have ended, and its answer stands until there is a new one. With no routes, nothing is claimed.
+func (w *Watcher) Watch(ctx context.Context, ln relay.Listener, routes Routes) {
+	if base, ok := worker.Beneath(ln).(agent); ok {
+		w.watch(ctx, base, routes)
 	}
 }
 
-func (w *Watcher) watch(ctx context.Context, tell func(*bool), checks []Check) {
+func (w *Watcher) watch(ctx context.Context, to agent, routes Routes) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if ctx.Err() != nil {
 		return
 	}
-	if len(checks) == 0 {
+	maps.DeleteFunc(w.reached, func(name string, _ bool) bool { return routes[name] == nil })
+	if len(routes) == 0 {
 		w.watching = false
-		tell(nil)
+		to.SetRoutes(0, 0)
+		to.SetReachesBackend(nil)
 		return
 	}
 	if !w.watching {
-		w.watching = true
-		tell(new(false))
+		w.watching, w.reached = true, map[string]bool{}
+		to.SetReachesBackend(new(false))
 	}
-	go keepChecking(ctx, checks, func(reaches bool) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if ctx.Err() == nil {
-			tell(&reaches)
+	for name, checks := range routes {
+		first := true
+		go keepChecking(ctx, checks, func(reaches bool) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if ctx.Err() == nil && (first || w.reached[name] != reaches) {
+				first, w.reached[name] = false, reaches
+				w.tell(to, routes)
+			}
+		})
+	}
+}
+
+// tell counts a route that has yet to be checked as missed.
+func (w *Watcher) tell(to agent, routes Routes) {
+	var reached, missed uint64
+	for name := range routes {
+		if bit := uint64(1) << (crc32.ChecksumIEEE([]byte(name)) % 64); w.reached[name] {
+			reached |= bit
+		} else {
+			missed |= bit
 		}
-	})
+	}
+	if reached != 0 || len(w.reached) == len(routes) {
+		to.SetRoutes(reached, missed)
+		to.SetReachesBackend(new(reached != 0))
+	}
 }
 
 func keepChecking(ctx context.Context, checks []Check, report func(reaches bool)) {

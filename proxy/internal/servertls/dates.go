@@ -10,7 +10,7 @@ import (
 // CheckChainDates returns an error if the first certificate in a file is not valid now, or if nothing that the file has for its issuer is.
 // Clients may well do without the rest of a chain.
 func CheckChainDates(path string, now time.Time) error {
-	chain, err := readCertificates(path)
+	chain, err := ReadCertificates(path)
 	if err != nil || len(chain) == 0 {
 		return err
 	}
@@ -28,7 +28,7 @@ func CheckChainDates(path string, now time.Time) error {
 
 // CheckAuthorityDates returns an error if no certificate in a file is valid now.
 func CheckAuthorityDates(path string, now time.Time) error {
-	all, err := readCertificates(path)
+	all, err := ReadCertificates(path)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,8 @@ func subjectOf(c *x509.Certificate) string {
 	return c.Subject.String()
 }
 
-func readCertificates(path string) (all []*x509.Certificate, _ error) {
+// ReadCertificates returns all that a PEM file has.
+func ReadCertificates(path string) (all []*x509.Certificate, _ error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return nil, err

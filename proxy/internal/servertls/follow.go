@@ -26,16 +26,28 @@ type Followed[T any] struct {
 	loaded  time.Time
 }
 
-func follow[T any](parse func(texts [][]byte) (T, error), paths ...string) (*Followed[T], error) {
+// Follow reads files for the first time.
+func Follow[T any](parse func(contents [][]byte) (T, error), paths ...string) (*Followed[T], error) {
 	f := &Followed[T]{paths: paths, parse: parse}
 	return f, f.load()
+}
+
+// follow is Follow, for files of text.
+func follow[T any](parse func(texts [][]byte) (T, error), paths ...string) (*Followed[T], error) {
+	return Follow(func(contents [][]byte) (T, error) {
+		var texts [][]byte
+		for _, content := range contents {
+			texts = append(texts, Clean(content))
+		}
+		return parse(texts)
+	}, paths...)
 }
 
 func (f *Followed[T]) load() error {
 	f.loaded = time.Now()
 	var texts [][]byte
 	for _, path := range f.paths {
-		text, err := ReadText(path)
+		text, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
@@ -58,7 +70,7 @@ func (f *Followed[T]) Current() T {
 	defer f.mu.Unlock()
 	if time.Since(f.loaded) >= reloadInterval {
 		if err := f.load(); err != nil {
-			slog.Warn("keeping the last certificate or secret", "error", err)
+			slog.Warn("keeping the last certificate, list or secret", "error", err)
 		}
 	}
 	return f.current
@@ -67,5 +79,17 @@ func (f *Followed[T]) Current() T {
 // ReadText reads a file that Windows may have saved, with a byte order mark or in UTF-16.
 func ReadText(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
-	return door.CleanSecret(text), err
+	return Clean(text), err
 }
+
+// Clean returns the text of such a file, or of several that have been joined. A mark would hide the certificate that follows it.
+func Clean(content []byte) []byte {
+	text := door.CleanSecret(content)
+	if !bytes.Contains(text, []byte("-----BEGIN")) {
+		return text
+	}
+	return []byte(plainPEM.Replace(string(text)))
+}
+
+// plainPEM also mends a line that ends with CR alone, which package pem does not take for one.
+var plainPEM = strings.NewReplacer("\ufeff-----BEGIN", "-----BEGIN", "\r\n", "\r\n", "\r", "\n")

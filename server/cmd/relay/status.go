@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -18,7 +19,7 @@ func newStatusCommand() *cobra.Command {
 	var watch bool
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show the state of each gateway and front",
+		Short: "Show the state of each gateway and front, and of the edge's backends",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return flags.withFleet(func(c *admin.Client) error {
@@ -63,6 +64,7 @@ func printStatus(out io.Writer, status admin.Overview) error {
 		}
 		fmt.Fprintf(w, "%s\t%s\n", f.Name, f.State)
 	}
+	printListeners(w, status.Listeners)
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "\n"+problem)
 	}
@@ -70,6 +72,30 @@ func printStatus(out io.Writer, status admin.Overview) error {
 		fmt.Fprintln(w, "\n"+describeRoll(status.Roll))
 	}
 	return w.Flush()
+}
+
+func printListeners(w io.Writer, listeners []admin.ListenerStatus) {
+	if len(listeners) > 0 {
+		fmt.Fprintln(w, "\nLISTENER\tGATEWAYS\tROUTE\tBACKEND\tCONNECTIONS\tHEALTH")
+	}
+	for _, l := range listeners {
+		if len(l.Backends) == 0 {
+			fmt.Fprintf(w, "%s\t%d\t-\tnone\t0\t-\n", l.Listen, len(l.Gateways))
+		}
+		for _, b := range l.Backends {
+			health := b.Health
+			if len(b.DownOn) > 0 && len(b.DownOn) < len(b.Gateways) {
+				health += " on " + admin.Abridge(b.DownOn)
+			}
+			if b.Backup {
+				health += "; a backup"
+			}
+			if len(b.Gateways) < len(l.Gateways) {
+				health += "; listed only on " + admin.Abridge(b.Gateways)
+			}
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%d\t%s\n", l.Listen, len(l.Gateways), cmp.Or(b.Route, "-"), b.Addr, b.Connections, health)
+		}
+	}
 }
 
 func describeRoll(r *admin.RollStatus) string {

@@ -53,6 +53,10 @@ func newStoreCommand() *cobra.Command {
 	cmd.Flags().StringVar(&member.RunDir, "run-dir", "/run/relay", "where the member makes a private directory for its sockets")
 	cmd.Flags().BoolVar(&member.WaitForAll, "wait-for-all", true,
 		"with no leader, start only once every member answers; with false, writes are lost if this disk was rolled back to a snapshot")
+	cmd.Flags().Func("listen", "the `address` to listen at, if --addr is only forwarded here, as a Kubernetes Service's is (default --addr)", func(s string) (err error) {
+		member.Listen, err = parseIPv4(s)
+		return err
+	})
 	listFlag(cmd, &stores, "store", "the stores that the fleet uses; if there are several, a new member needs --member")
 	member.Members = namedAddrs(cmd, "member", "a member of the store")
 	return cmd

@@ -71,6 +71,9 @@ func remarks(l admin.Location) (s string) {
 	if l.Worker != 0 {
 		s += fmt.Sprintf("in process %d", l.Worker)
 	}
+	if len(l.Backends) > 0 {
+		s += ", to the backend " + strings.Join(l.Backends, " and ")
+	}
 	if l.Holder != "" {
 		s += "\ta straggler: " + l.StaysBecause
 	}

@@ -29,6 +29,17 @@ tests:
       - {series: 'relay_certificate_expiry_timestamp_seconds', values: '31536000x10 86400x20'}
       - {series: 'relay_build_info{version="1"}', values: '1x1500'}
       - {series: 'relay_build_info{version="2"}', values: '_x10 1x1490'}
+      - {series: 'up{job="relay-edge", instance="gw2"}', values: '1x10 0x20'}
+      - {series: 'relay_edge_unserved_total', values: '0x10 0+1x20'}
+      - {series: 'relay_edge_backend_down{backend="a:1"}', values: '0x10 1x20'}
+      - {series: 'relay_edge_requests_total{listen=":443"}', values: '0+1000x30'}
+      - {series: 'relay_edge_http_errors_total{listen=":443", status="502"}', values: '0+5x10 50+20x20'}
+      - {series: 'relay_edge_refused_total{limit="max-connections"}', values: '0x10 0+1x20'}
+      - {series: 'relay_edge_refused_total{limit="max-connections-per-source"}', values: '0+1x30'}
+      - {series: 'relay_edge_accepted_total{listen=":443"}', values: '0+100x30'}
+      - {series: 'relay_edge_handshake_failures_total{listen=":443", reason="alert"}', values: '0+50x10 500+200x20'}
+      - {series: 'relay_edge_certificate_expiry_timestamp_seconds{file="forgotten"}', values: '1210200x30'}
+      - {series: 'relay_edge_access_log_dropped_total', values: '0x10 0+1x20'}
     promql_expr_test:
       - {expr: 'ALERTS', eval_time: 9m, exp_samples: []}
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
@@ -50,6 +61,14 @@ tests:
           - {labels: '{alertname="RelayConnectionsEnded"}', value: 1}
           - {labels: '{alertname="RelayServerClosesOnMoves"}', value: 1}
           - {labels: '{alertname="RelayCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="RelayEdgeDown"}', value: 1}
+          - {labels: '{alertname="RelayEdgeUnserved"}', value: 1}
+          - {labels: '{alertname="RelayEdgeBackendDown"}', value: 1}
+          - {labels: '{alertname="RelayEdgeBadResponses"}', value: 1}
+          - {labels: '{alertname="RelayEdgeRefusing"}', value: 1}
+          - {labels: '{alertname="RelayEdgeHandshakesFailing"}', value: 1}
+          - {labels: '{alertname="RelayEdgeCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="RelayEdgeLogDropping"}', value: 1}
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
         eval_time: 25h
         exp_samples:

@@ -65,7 +65,15 @@ func (s *Store) discardIfBackup(ctx context.Context, m Memory) error {
 	} else if lacks {
 		return s.discard(ctx, s.generation)
 	}
-	resp, err := s.txn(ctx, nil, getPrefix(frontsPrefix), getPrefix(gatewaysPrefix), getPrefix(enrolledPrefix))
+	l, _, err := s.list(ctx)
+	if err != nil {
+		return err
+	}
+	gateways := clientv3.OpGet(neverKey)
+	if !slices.EqualFunc(l.members.Gateways, m.Members.Gateways, func(a, b fleet.Gateway) bool { return a.Name == b.Name }) {
+		gateways = getPrefix(gatewaysPrefix)
+	}
+	resp, err := s.txn(ctx, nil, getPrefix(frontsPrefix), gateways, getPrefix(enrolledPrefix))
 	if err != nil {
 		return err
 	}
@@ -75,7 +83,11 @@ func (s *Store) discardIfBackup(ctx context.Context, m Memory) error {
 		return err
 	}
 	frontLeft := func(f fleet.Front) bool { _, known := m.Members.FrontNamed(f.Name); return !known }
-	gatewayLeft := func(g fleet.Gateway) bool { _, known := m.Members.Named(g.Name); return !known }
+	remembered := map[string]bool{}
+	for _, g := range m.Members.Gateways {
+		remembered[g.Name] = true
+	}
+	gatewayLeft := func(g fleet.Gateway) bool { return !remembered[g.Name] }
 	enrolled := names(results(resp, 2), enrolledPrefix)
 	for _, f := range stayed.Fronts {
 		enrolled = append(enrolled, enrolment(f)) // a stored record may be older than enrolments

@@ -88,8 +88,9 @@ func (c *connection) ask(ctx context.Context, member *clientv3.Client, claims ch
 		return err
 	})
 	if said.err == nil {
-		claims <- said
-		said.endpoints = c.endpointsListedBy(ctx, member)
+		if claims <- said; said.cluster != c.cluster.Load() { // else that has settled it, and a store that is slow has no time to spare
+			said.endpoints = c.endpointsListedBy(ctx, member)
+		}
 	}
 	said.final = true
 	claims <- said

@@ -30,6 +30,9 @@ const requestTimeout = 2 * time.Second
 // MaxRequestSize has room for one gateway to hold, and intend to move, 2^20 buckets.
 const MaxRequestSize = 16 << 20
 
+// Window is that of gRPC's flow control, at both ends. Unless it is fixed, each end follows each small message with a ping to measure the path.
+const Window = 4 << 20
+
 // ErrUnreachable says that no member which is part of a majority answered.
 var ErrUnreachable = errors.New("the store did not answer")
 
@@ -48,6 +51,8 @@ type connection struct {
 	trusted  atomic.Pointer[clientv3.Client]
 	latest   atomic.Pointer[mark]       // that any answer has shown
 	doubted  atomic.Pointer[Generation] // it has gone back in time, and the door has yet to discard it
+	listed   atomic.Pointer[listing]
+	inquired atomic.Pointer[inquiry]
 	answered atomic.Pointer[time.Time]
 	writes   atomic.Pointer[error] // the outcome of the last trial
 
@@ -85,8 +90,9 @@ func HostPort(endpoint string) string {
 // Dial returns a bare client of one member.
 func Dial(endpoint string, id *pki.Identity, dial wire.Dialer) (*clientv3.Client, error) {
 	client, err := clientv3.New(clientv3.Config{
-		Endpoints:            []string{"https://" + HostPort(endpoint)},
-		DialOptions:          append(dial.Options(), wire.Credentials(id, fleet.StoreRole), grpc.WithChainUnaryInterceptor(noteCause)),
+		Endpoints: []string{"https://" + HostPort(endpoint)},
+		DialOptions: append(dial.Options(), wire.Credentials(id, fleet.StoreRole), grpc.WithChainUnaryInterceptor(noteCause),
+			grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window)),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: requestTimeout,
 		MaxCallSendMsgSize:   MaxRequestSize,

@@ -42,14 +42,11 @@ func returned(f fleet.Front, m fleet.Members) fleet.Front {
 // keepFormerFronts stores the removals that are remembered, and undoes what staler memories have put back. It returns the members after that.
 func (s *Store) keepFormerFronts(ctx context.Context, remembered fleet.Members) (fleet.Members, error) {
 	for {
-		resp, err := s.txn(ctx, nil, getPrefix(membersPrefix))
+		l, resp, err := s.list(ctx)
 		if err != nil {
 			return fleet.Members{}, err
 		}
-		stored, err := withMembers(fleet.Members{}, results(resp, 0))
-		if err != nil {
-			return stored, err
-		}
+		stored := l.members
 		unknown := slices.DeleteFunc(slices.Clone(remembered.FormerFronts), func(f fleet.Front) bool { return f.KeySerial <= stored.LastRemovedAt(f.Addr) })
 		if len(unknown) > 0 {
 			err = s.inBatches(ctx, putFormer(unknown...))

@@ -29,7 +29,7 @@ func (s *Store) Init(ctx context.Context, layout steering.Layout, gateways []fle
 	_ = Retry(ctx, func() error {
 		if stored, err = s.Layout(ctx); errors.Is(err, ErrNoFleet) {
 			// If this gets no answer it may still have worked. The next reading tells.
-			stored, err = layout, s.found(ctx, layout, ops, putVersions(version.Newest()))
+			stored, err = layout, s.found(ctx, layout, ops, append(putKeys(layout.FirstKeys()), putVersions(version.Newest()))...)
 		}
 		if errors.Is(err, ErrUnreachable) || errors.Is(err, ErrFleetExists) {
 			return err

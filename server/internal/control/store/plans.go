@@ -22,56 +22,6 @@ import (
 // writesAtOnce lets the store sync many of a plan's writes together.
 const writesAtOnce = 32
 
-// Glance reads how far the planners have got. Every daemon does so after a failure, and nearly all get only two small keys.
-func (s *Store) Glance(ctx context.Context) (g failover.Glance, err error) {
-	resp, err := s.txn(ctx, nil, clientv3.OpGet(plannedKey), clientv3.OpGet(successionKey), clientv3.OpGet(stageKey))
-	if err != nil {
-		return g, err
-	}
-	for _, kv := range results(resp, 0) {
-		g.BusyAt = kv.ModRevision
-		if g.SettledAt, err = strconv.ParseInt(string(kv.Value), 10, 64); err != nil {
-			g.SettledAt = failover.Unsettled // the next report mends it
-		}
-	}
-	for _, kv := range results(resp, 1) {
-		g.BusyAt = max(g.BusyAt, kv.ModRevision)
-	}
-	for _, kv := range results(resp, 2) {
-		g.FailedAt = kv.ModRevision
-	}
-	reads := []clientv3.Op{getPrefix(gatewaysPrefix), getPrefix(removedPrefix), getPrefix(basesPrefix, clientv3.WithKeysOnly())}
-	resp, err = s.txn(ctx, nil, clientv3.OpTxn([]clientv3.Cmp{unchangedSince(gatewaysPrefix, g.SettledAt), unchangedSince(removedPrefix, g.SettledAt)}, nil, reads))
-	if err != nil || resp.Responses[0].GetResponseTxn().GetSucceeded() {
-		return g, err
-	}
-	read := answer{TxnResponse: (*clientv3.TxnResponse)(resp.Responses[0].GetResponseTxn())}
-	failedAt, err := lastFailure(slices.Concat(results(read, 0), results(read, 1)), results(read, 2))
-	g.FailedAt = max(g.FailedAt, failedAt)
-	return g, err
-}
-
-func lastFailure(records, bases []*mvccpb.KeyValue) (revision int64, _ error) {
-	members, err := withMembers(fleet.Members{}, records)
-	if err != nil {
-		return 0, err
-	}
-	writtenAt := make(map[string]int64, len(records))
-	for _, kv := range records {
-		writtenAt[string(kv.Key)] = kv.ModRevision
-	}
-	for _, kv := range bases {
-		owner, err := baseOwner(kv.Key)
-		if err != nil {
-			return 0, err
-		}
-		if g, _ := members.At(owner.Addr); failover.NeedsPlan(members, g, owner) {
-			revision = max(revision, writtenAt[gatewaysPrefix+g.Name], writtenAt[removedKey(fleet.Gateway{Peer: owner})])
-		}
-	}
-	return revision, nil
-}
-
 // An Outcome is what came of a plan.
 type Outcome struct {
 	Dealt    []*placement.Inheritance

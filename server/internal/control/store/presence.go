@@ -73,7 +73,7 @@ func (s *Store) keepLeased(ctx context.Context, key, value string, reports <-cha
 		if g := s.latest.Load().Generation; g != generation || beats%rereadEvery == 0 {
 			generation, k.stored = g, false
 		}
-		next := time.After(tick.Within(presenceTTL / 3))
+		next := time.After(tick.WithinFor(ctx, presenceTTL/3))
 		beat, cancel := context.WithTimeout(ctx, presenceTTL/3)
 		if sent := time.Now(); s.request(beat, k.renew) == nil { // else the next beat tries again
 			renewed(Term{int64(k.lease), sent.Add(presenceTTL)})

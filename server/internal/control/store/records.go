@@ -18,13 +18,12 @@ import (
 
 // Members returns who is in the fleet.
 func (s *Store) Members(ctx context.Context) (fleet.Members, error) {
-	resp, err := s.txn(ctx, nil, getPrefix(membersPrefix))
+	l, _, err := s.list(ctx)
 	if err != nil {
 		return fleet.Members{}, err
 	}
-	m, err := withMembers(fleet.Members{}, results(resp, 0))
-	s.Heed(m)
-	return m, err
+	s.Heed(l.members)
+	return withMembers(l.members, nil) // a copy
 }
 
 // Named returns members that have only the named gateway, if it is known, and the fronts.

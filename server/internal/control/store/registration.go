@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,10 +35,11 @@ type Registration struct {
 
 // A JoinRequest is a gateway that wants its Registration.
 type JoinRequest struct {
-	Name    string
-	Zone    string
-	Self    steering.Peer
-	Buckets uint32
+	Generation Generation // if set, no other will do
+	Name       string
+	Zone       string
+	Self       steering.Peer
+	Buckets    uint32
 	// Remembered is nil for an incarnation that has never joined. Otherwise it is
 	// what its records should be, if the store has lost them.
 	Remembered *Records
@@ -54,27 +56,24 @@ type Records struct {
 // Join finds a gateway in the fleet, or adds it. A new incarnation at a known
 // address proves that the last one is gone, and so replaces it.
 func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) {
-	if a.Remembered == nil || a.Unleased {
+	if s = s.In(cmp.Or(a.Generation, s.generation)); a.Remembered == nil || a.Unleased {
 		var err error
 		if s, err = s.awaitFrontsMemories(ctx); err != nil {
 			return nil, err
 		}
 	}
 	name, self, buckets := a.Name, a.Self, a.Buckets
-	reads := []clientv3.Op{getPrefix(membersPrefix), clientv3.OpGet(gatewaysPrefix + name), clientv3.OpGet(deadKey(self))}
-	resp, err := s.txn(ctx, nil, append(reads, getHoldings(self)...)...)
+	reads := []clientv3.Op{clientv3.OpGet(gatewaysPrefix + name), clientv3.OpGet(deadKey(self))}
+	l, resp, err := s.list(ctx, append(reads, getHoldings(self)...)...)
 	if err != nil {
 		return nil, err
 	}
-	members, err := withMembers(fleet.Members{}, results(resp, 0))
-	if err != nil {
-		return nil, err
-	}
+	members := l.members
 	t := &Registration{store: s.In(resp.generation)}
-	for _, kv := range results(resp, 1) {
+	for _, kv := range results(resp, 0) {
 		t.gatewayRevision = kv.ModRevision
 	}
-	if t.Holdings, t.log, err = logIn(self, results(resp, 3), results(resp, 4), buckets); err != nil {
+	if t.Holdings, t.log, err = logIn(self, results(resp, 2), results(resp, 3), buckets); err != nil {
 		return nil, err
 	}
 	named, known := members.Named(name)
@@ -91,9 +90,9 @@ func (s *Store) Join(ctx context.Context, a JoinRequest) (*Registration, error) 
 	}
 	front, isFront := members.FrontNamed(name)
 	switch {
-	case members.WasRemoved(self.Addr) && a.Remembered != nil, len(results(resp, 2)) > 0:
+	case members.WasRemoved(self.Addr) && a.Remembered != nil, len(results(resp, 1)) > 0:
 		return nil, ErrDead
-	case !known && a.Remembered == nil && stageIn(results(resp, 0)) == fleet.Restoring:
+	case !known && a.Remembered == nil && l.stage == fleet.Restoring:
 		return nil, ErrRestoring // it may not be new: somebody may yet remember it as drained
 	case !known && a.Remembered == nil && isFront && front.Addr != self.Addr:
 		return nil, fmt.Errorf("%w: %s is a front at %v", ErrNameTaken, name, front.Addr)
@@ -143,7 +142,7 @@ func (t *Registration) forgetIfEmpty(ctx context.Context, earlier steering.Peer,
 	return ops, err
 }
 
-// TakeShares spares a Join, which reads every member, if nothing has changed but that planners have added inherited claims.
+// TakeShares spares a Join if nothing has changed but that planners have added inherited claims.
 func (t *Registration) TakeShares(ctx context.Context, buckets uint32) (taken bool, _ error) {
 	resp, err := t.store.txn(ctx, []clientv3.Cmp{unchanged(gatewaysPrefix+t.Gateway.Name, t.gatewayRevision)}, getHoldings(t.log.owner)...)
 	if err != nil {
@@ -161,8 +160,15 @@ func (t *Registration) enroll(ctx context.Context, h steering.Holdings, more ...
 	return t.publish(ctx, &t.Gateway, h, append(t.conditions(), unchanged(deadKey(t.Gateway.Peer), 0)), more...)
 }
 
-// Store returns the store for as long as it is of the registration's generation.
-func (t *Registration) Store() *Store { return t.store }
+// Acknowledge takes the commits that are for this gateway out of a dead owner's holdings.
+func (t *Registration) Acknowledge(ctx context.Context, owner steering.Peer, buckets uint32) error {
+	return t.store.Acknowledge(ctx, owner, t.Gateway.Peer, buckets)
+}
+
+// DropCommits deletes commits that this gateway has read.
+func (t *Registration) DropCommits(ctx context.Context, commits []steering.Commit) error {
+	return t.store.DropCommits(ctx, commits)
+}
 
 // firstBoot joins and takes over the buckets that Init dealt, in one write.
 // Nobody else ever has a right to them, so a whole fleet can boot at once.

@@ -140,6 +140,11 @@ func (s *Store) recreate(ctx context.Context, m Memory) error {
 
 func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch) error {
 	remembered := m.Members
+	if m.Generation == "" && len(remembered.Gateways)+len(remembered.Fronts) == 0 { // it has just booted
+		if stage, err := s.Stage(ctx); err != nil || stage == fleet.Whole {
+			return err
+		}
+	}
 	removed, err := s.keepRemoved(ctx, remembered)
 	if err != nil {
 		return err

@@ -41,11 +41,11 @@ func isStamp(kv *mvccpb.KeyValue) bool {
 
 // sameHistory reports whether the store, as it was at f.revision, is what f has seen, so that a watch may go on from there.
 func (f *follower) sameHistory(ctx context.Context) (bool, error) {
-	if f.stamp == nil || f.stamp.ModRevision != f.changed {
+	if f.stampKey == "" || f.stamp.Revision != f.changed {
 		return false, nil
 	}
 	then := clientv3.WithRev(f.revision)
-	resp, err := f.txn(ctx, nil, clientv3.OpGet(string(f.stamp.Key), then), getPrefix(f.prefix, then, clientv3.WithCountOnly()))
+	resp, err := f.txn(ctx, nil, clientv3.OpGet(f.stampKey, then), getPrefix(f.prefix, then, clientv3.WithCountOnly()))
 	switch {
 	case errors.Is(err, rpctypes.ErrCompacted), errors.Is(err, rpctypes.ErrFutureRev), errors.Is(err, ErrLost), errors.Is(err, ErrNoFleet):
 		return false, nil
@@ -53,5 +53,5 @@ func (f *follower) sameHistory(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	stamps, keys := results(resp, 0), resp.Responses[1].GetResponseRange()
-	return len(stamps) == 1 && bytes.Equal(stamps[0].Value, f.stamp.Value) && keys.Count == f.keys, nil
+	return len(stamps) == 1 && string(stamps[0].Value) == f.stamp.Text && keys.Count == f.keys, nil
 }

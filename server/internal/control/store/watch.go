@@ -46,6 +46,11 @@ func (c *connection) openStream(ctx context.Context) (_ *stream, err error) {
 	return s, nil
 }
 
+// FollowsMembers reports whether r begins the watch of [Store.FollowMembers].
+func FollowsMembers(r *pb.WatchRequest) bool {
+	return string(r.GetCreateRequest().GetKey()) == membersPrefix
+}
+
 // revisionSince makes a read, unless member has answered another request of this daemon since last.
 func (s *Store) revisionSince(ctx context.Context, last *mark, member *clientv3.Client) (int64, error) {
 	if r := s.latest.Load(); r != last && r.Generation == s.generation && s.trusted.Load() == member {
@@ -131,8 +136,10 @@ func (f *follower) take(ctx context.Context, responses []*pb.WatchResponse) erro
 		if err := f.deliverEvents(ctx, events); err != nil {
 			return err
 		}
-		sleep(ctx, time.Duration(len(f.members.Gateways))*f.pausePerGateway)
+		sleep(ctx, time.Duration(len(f.listing.members.Gateways))*f.pausePerGateway)
 	}
 	f.revision = max(f.revision, progress) // one that is left far behind would be compacted
+	f.listing.at.Number = f.revision
+	f.listed.Store(new(f.listing))
 	return nil
 }

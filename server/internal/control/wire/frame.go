@@ -90,6 +90,7 @@ func (c *codec) demand(d *handoff.Demand) {
 	c.anyAddr(&d.VIP)
 	c.String(&d.User)
 	c.Bools(&d.Bound, &d.Wildcard, &d.Open)
+	number(c, &d.Routes)
 }
 
 func (c *codec) admit(a *handoff.Admit) {
@@ -185,7 +186,7 @@ func (c *codec) heldFlow(h *handoff.HeldFlow) {
 	atMost(c, &h.State, uint64(handoff.TimeWait), "a socket in state %d")
 	atMost(c, &h.Age, math.MaxInt64, "an age of %d ns")
 	number(c, &h.Hearing)
-	c.Bools(&h.Oldest)
+	c.Bools(&h.Oldest, &h.Answered)
 }
 
 func (c *codec) claim(claim *steering.Claim) {

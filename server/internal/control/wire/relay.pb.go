@@ -191,7 +191,7 @@ func (x Progress_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Phase.Descriptor instead.
 func (Progress_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17, 0}
+	return file_relay_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Empty struct {
@@ -1389,6 +1389,7 @@ type FlowState struct {
 	WorkerPid     uint32                 `protobuf:"varint,6,opt,name=worker_pid,json=workerPid,proto3" json:"worker_pid,omitempty"`
 	StaysBecause  *Reason                `protobuf:"bytes,7,opt,name=stays_because,json=staysBecause,proto3" json:"stays_because,omitempty"` // if it is a straggler here
 	Exists        bool                   `protobuf:"varint,8,opt,name=exists,proto3" json:"exists,omitempty"`                                // the connection is open, or opening
+	Backends      []string               `protobuf:"bytes,9,rep,name=backends,proto3" json:"backends,omitempty"`                             // to which it has legs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1480,109 @@ func (x *FlowState) GetExists() bool {
 	return false
 }
 
+func (x *FlowState) GetBackends() []string {
+	if x != nil {
+		return x.Backends
+	}
+	return nil
+}
+
+type ProxyReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*ProxyReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxyReports) Reset() {
+	*x = ProxyReports{}
+	mi := &file_relay_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxyReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxyReports) ProtoMessage() {}
+
+func (x *ProxyReports) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxyReports.ProtoReflect.Descriptor instead.
+func (*ProxyReports) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ProxyReports) GetReports() []*ProxyReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+type ProxyReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pid           uint32                 `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
+	Report        *workerlink.Report     `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxyReport) Reset() {
+	*x = ProxyReport{}
+	mi := &file_relay_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxyReport) ProtoMessage() {}
+
+func (x *ProxyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxyReport.ProtoReflect.Descriptor instead.
+func (*ProxyReport) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProxyReport) GetPid() uint32 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *ProxyReport) GetReport() *workerlink.Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -1489,7 +1593,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1605,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1618,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16}
+	return file_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveRequest) GetTo() string {
@@ -1551,7 +1655,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1667,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1680,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17}
+	return file_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Progress) GetPhase() Progress_Phase {
@@ -1693,7 +1797,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1809,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1822,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{18}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Envelope) GetFrom() *Peer {
@@ -1973,7 +2077,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2089,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2102,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetServed() uint32 {
@@ -2039,7 +2143,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2155,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2168,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -2092,7 +2196,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2208,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2221,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -2149,7 +2253,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2265,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2278,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Offer) GetClaims() *Claims {
@@ -2234,13 +2338,14 @@ type Demand struct {
 	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`          // empty if that is root
 	Bound         bool                   `protobuf:"varint,5,opt,name=bound,proto3" json:"bound,omitempty"`       // their worker listens at that VIP alone
 	Wildcard      bool                   `protobuf:"varint,6,opt,name=wildcard,proto3" json:"wildcard,omitempty"` // it listens at every address. With neither, that is unknown
+	Routes        uint64                 `protobuf:"fixed64,7,opt,name=routes,proto3" json:"routes,omitempty"`    // of a service: a bit for each route whose backends the source reaches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2357,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2370,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -2310,6 +2415,13 @@ func (x *Demand) GetWildcard() bool {
 	return false
 }
 
+func (x *Demand) GetRoutes() uint64 {
+	if x != nil {
+		return x.Routes
+	}
+	return 0
+}
+
 type Refuse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        *Reason                `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -2322,7 +2434,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2446,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2459,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Refuse) GetReason() *Reason {
@@ -2393,7 +2505,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2517,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2530,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Prepare) GetConns() []*Conn {
@@ -2480,7 +2592,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2604,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2617,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{26}
+	return file_relay_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Opening) GetFlow() []byte {
@@ -2536,7 +2648,7 @@ type Conn struct {
 
 func (x *Conn) Reset() {
 	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2660,7 @@ func (x *Conn) String() string {
 func (*Conn) ProtoMessage() {}
 
 func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[27]
+	mi := &file_relay_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2673,7 @@ func (x *Conn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conn.ProtoReflect.Descriptor instead.
 func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{27}
+	return file_relay_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Conn) GetFlows() []byte {
@@ -2610,7 +2722,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2734,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[28]
+	mi := &file_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2747,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{28}
+	return file_relay_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Straggler) GetFlow() []byte {
@@ -2669,7 +2781,7 @@ type Quiet struct {
 
 func (x *Quiet) Reset() {
 	*x = Quiet{}
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2793,7 @@ func (x *Quiet) String() string {
 func (*Quiet) ProtoMessage() {}
 
 func (x *Quiet) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[29]
+	mi := &file_relay_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2806,7 @@ func (x *Quiet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quiet.ProtoReflect.Descriptor instead.
 func (*Quiet) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{29}
+	return file_relay_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Quiet) GetBucket() uint32 {
@@ -2722,7 +2834,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2846,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[30]
+	mi := &file_relay_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2859,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{30}
+	return file_relay_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *List) GetClaim() *Claims {
@@ -2783,7 +2895,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2907,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[31]
+	mi := &file_relay_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2920,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{31}
+	return file_relay_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Held) GetClaim() *Claims {
@@ -2852,7 +2964,7 @@ type HeldFlow struct {
 
 func (x *HeldFlow) Reset() {
 	*x = HeldFlow{}
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2976,7 @@ func (x *HeldFlow) String() string {
 func (*HeldFlow) ProtoMessage() {}
 
 func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[32]
+	mi := &file_relay_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2989,7 @@ func (x *HeldFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
 func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{32}
+	return file_relay_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HeldFlow) GetFlow() []byte {
@@ -2928,7 +3040,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3052,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[33]
+	mi := &file_relay_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3065,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{33}
+	return file_relay_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Ended) GetFlow() []byte {
@@ -3000,7 +3112,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3124,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[34]
+	mi := &file_relay_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3137,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{34}
+	return file_relay_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Vote) GetRefused() []*Refusal {
@@ -3045,7 +3157,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3169,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[35]
+	mi := &file_relay_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3182,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{35}
+	return file_relay_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Refusal) GetFlow() []byte {
@@ -3099,7 +3211,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3223,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[36]
+	mi := &file_relay_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3236,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{36}
+	return file_relay_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Frozen) GetSocket() []byte {
@@ -3166,7 +3278,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3290,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[37]
+	mi := &file_relay_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3303,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{37}
+	return file_relay_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Ticket) GetAdopted() bool {
@@ -3225,7 +3337,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[38]
+	mi := &file_relay_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3349,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[38]
+	mi := &file_relay_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3362,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{38}
+	return file_relay_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -3326,7 +3438,7 @@ type StoredCommit struct {
 
 func (x *StoredCommit) Reset() {
 	*x = StoredCommit{}
-	mi := &file_relay_proto_msgTypes[39]
+	mi := &file_relay_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3450,7 @@ func (x *StoredCommit) String() string {
 func (*StoredCommit) ProtoMessage() {}
 
 func (x *StoredCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[39]
+	mi := &file_relay_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3463,7 @@ func (x *StoredCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommit.ProtoReflect.Descriptor instead.
 func (*StoredCommit) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{39}
+	return file_relay_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StoredCommit) GetTarget() *Peer {
@@ -3378,7 +3490,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[40]
+	mi := &file_relay_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3502,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[40]
+	mi := &file_relay_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3515,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{40}
+	return file_relay_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -3431,7 +3543,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[41]
+	mi := &file_relay_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3555,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[41]
+	mi := &file_relay_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3568,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{41}
+	return file_relay_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -3640,7 +3752,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"8\n" +
 	"\x05Flows\x12/\n" +
-	"\x05flows\x18\x01 \x03(\v2\x19.relay.fleet.WhereRequestR\x05flows\"\x84\x02\n" +
+	"\x05flows\x18\x01 \x03(\v2\x19.relay.fleet.WhereRequestR\x05flows\"\xa0\x02\n" +
 	"\tFlowState\x12\x1f\n" +
 	"\vowns_bucket\x18\x01 \x01(\bR\n" +
 	"ownsBucket\x12\x14\n" +
@@ -3652,7 +3764,13 @@ const file_relay_proto_rawDesc = "" +
 	"\n" +
 	"worker_pid\x18\x06 \x01(\rR\tworkerPid\x128\n" +
 	"\rstays_because\x18\a \x01(\v2\x13.relay.fleet.ReasonR\fstaysBecause\x12\x16\n" +
-	"\x06exists\x18\b \x01(\bR\x06exists\"3\n" +
+	"\x06exists\x18\b \x01(\bR\x06exists\x12\x1a\n" +
+	"\bbackends\x18\t \x03(\tR\bbackends\"B\n" +
+	"\fProxyReports\x122\n" +
+	"\areports\x18\x01 \x03(\v2\x18.relay.fleet.ProxyReportR\areports\"M\n" +
+	"\vProxyReport\x12\x10\n" +
+	"\x03pid\x18\x01 \x01(\rR\x03pid\x12,\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.relay.worker.ReportR\x06report\"3\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\xf4\x03\n" +
@@ -3721,14 +3839,15 @@ const file_relay_proto_rawDesc = "" +
 	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\x12!\n" +
 	"\fall_services\x18\x06 \x01(\bR\vallServices\x12\x1d\n" +
 	"\n" +
-	"open_ports\x18\x0f \x03(\rR\topenPorts\"\x8a\x01\n" +
+	"open_ports\x18\x0f \x03(\rR\topenPorts\"\xa2\x01\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
 	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +
 	"\x03vip\x18\x03 \x01(\fR\x03vip\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
 	"\x05bound\x18\x05 \x01(\bR\x05bound\x12\x1a\n" +
-	"\bwildcard\x18\x06 \x01(\bR\bwildcard\"}\n" +
+	"\bwildcard\x18\x06 \x01(\bR\bwildcard\x12\x16\n" +
+	"\x06routes\x18\a \x01(\x06R\x06routes\"}\n" +
 	"\x06Refuse\x12+\n" +
 	"\x06reason\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
@@ -3815,7 +3934,7 @@ const file_relay_proto_rawDesc = "" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x88\x05\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\xc2\x05\n" +
 	"\x05Agent\x126\n" +
 	"\aDeliver\x12\x15.relay.fleet.Envelope\x1a\x12.relay.fleet.Empty(\x01\x128\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12>\n" +
@@ -3827,7 +3946,8 @@ const file_relay_proto_rawDesc = "" +
 	"\x06Cancel\x12\x12.relay.fleet.Empty\x1a\x15.relay.fleet.Progress\x12>\n" +
 	"\x06DryRun\x12\x19.relay.fleet.DrainRequest\x1a\x19.relay.fleet.DryRunReport\x12:\n" +
 	"\x05Where\x12\x19.relay.fleet.WhereRequest\x1a\x16.relay.fleet.FlowState\x125\n" +
-	"\x04Find\x12\x19.relay.fleet.WhereRequest\x1a\x12.relay.fleet.Flows2}\n" +
+	"\x04Find\x12\x19.relay.fleet.WhereRequest\x1a\x12.relay.fleet.Flows\x128\n" +
+	"\aProxies\x12\x12.relay.fleet.Empty\x1a\x19.relay.fleet.ProxyReports2}\n" +
 	"\x05Front\x126\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x18.relay.fleet.FrontStatus\x12<\n" +
 	"\x05Leave\x12\x19.relay.fleet.LeaveRequest\x1a\x18.relay.fleet.FrontStatusB9Z7github.com/tidewater/relay/server/internal/control/wireb\x06proto3"
@@ -3845,153 +3965,160 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_relay_proto_goTypes = []any{
-	(Reason_Code)(0),         // 0: relay.fleet.Reason.Code
-	(Progress_Phase)(0),      // 1: relay.fleet.Progress.Phase
-	(*Empty)(nil),            // 2: relay.fleet.Empty
-	(*Reason)(nil),           // 3: relay.fleet.Reason
-	(*FrontStatus)(nil),      // 4: relay.fleet.FrontStatus
-	(*Build)(nil),            // 5: relay.fleet.Build
-	(*Versions)(nil),         // 6: relay.fleet.Versions
-	(*LeaveRequest)(nil),     // 7: relay.fleet.LeaveRequest
-	(*ProbeRequest)(nil),     // 8: relay.fleet.ProbeRequest
-	(*Fitness)(nil),          // 9: relay.fleet.Fitness
-	(*ArrivalsReport)(nil),   // 10: relay.fleet.ArrivalsReport
-	(*GatewayStatus)(nil),    // 11: relay.fleet.GatewayStatus
-	(*DrainRequest)(nil),     // 12: relay.fleet.DrainRequest
-	(*DryRunReport)(nil),     // 13: relay.fleet.DryRunReport
-	(*Blocker)(nil),          // 14: relay.fleet.Blocker
-	(*WhereRequest)(nil),     // 15: relay.fleet.WhereRequest
-	(*Flows)(nil),            // 16: relay.fleet.Flows
-	(*FlowState)(nil),        // 17: relay.fleet.FlowState
-	(*MoveRequest)(nil),      // 18: relay.fleet.MoveRequest
-	(*Progress)(nil),         // 19: relay.fleet.Progress
-	(*Envelope)(nil),         // 20: relay.fleet.Envelope
-	(*Receipt)(nil),          // 21: relay.fleet.Receipt
-	(*Peer)(nil),             // 22: relay.fleet.Peer
-	(*Claims)(nil),           // 23: relay.fleet.Claims
-	(*Offer)(nil),            // 24: relay.fleet.Offer
-	(*Demand)(nil),           // 25: relay.fleet.Demand
-	(*Refuse)(nil),           // 26: relay.fleet.Refuse
-	(*Prepare)(nil),          // 27: relay.fleet.Prepare
-	(*Opening)(nil),          // 28: relay.fleet.Opening
-	(*Conn)(nil),             // 29: relay.fleet.Conn
-	(*Straggler)(nil),        // 30: relay.fleet.Straggler
-	(*Quiet)(nil),            // 31: relay.fleet.Quiet
-	(*List)(nil),             // 32: relay.fleet.List
-	(*Held)(nil),             // 33: relay.fleet.Held
-	(*HeldFlow)(nil),         // 34: relay.fleet.HeldFlow
-	(*Ended)(nil),            // 35: relay.fleet.Ended
-	(*Vote)(nil),             // 36: relay.fleet.Vote
-	(*Refusal)(nil),          // 37: relay.fleet.Refusal
-	(*Frozen)(nil),           // 38: relay.fleet.Frozen
-	(*Ticket)(nil),           // 39: relay.fleet.Ticket
-	(*Holdings)(nil),         // 40: relay.fleet.Holdings
-	(*StoredCommit)(nil),     // 41: relay.fleet.StoredCommit
-	(*Change)(nil),           // 42: relay.fleet.Change
-	(*Intents)(nil),          // 43: relay.fleet.Intents
-	nil,                      // 44: relay.fleet.GatewayStatus.CountersEntry
-	nil,                      // 45: relay.fleet.GatewayStatus.RoomEntry
-	nil,                      // 46: relay.fleet.GatewayStatus.PortsEntry
-	(*workerlink.Cargo)(nil), // 47: relay.worker.Cargo
+	(Reason_Code)(0),          // 0: relay.fleet.Reason.Code
+	(Progress_Phase)(0),       // 1: relay.fleet.Progress.Phase
+	(*Empty)(nil),             // 2: relay.fleet.Empty
+	(*Reason)(nil),            // 3: relay.fleet.Reason
+	(*FrontStatus)(nil),       // 4: relay.fleet.FrontStatus
+	(*Build)(nil),             // 5: relay.fleet.Build
+	(*Versions)(nil),          // 6: relay.fleet.Versions
+	(*LeaveRequest)(nil),      // 7: relay.fleet.LeaveRequest
+	(*ProbeRequest)(nil),      // 8: relay.fleet.ProbeRequest
+	(*Fitness)(nil),           // 9: relay.fleet.Fitness
+	(*ArrivalsReport)(nil),    // 10: relay.fleet.ArrivalsReport
+	(*GatewayStatus)(nil),     // 11: relay.fleet.GatewayStatus
+	(*DrainRequest)(nil),      // 12: relay.fleet.DrainRequest
+	(*DryRunReport)(nil),      // 13: relay.fleet.DryRunReport
+	(*Blocker)(nil),           // 14: relay.fleet.Blocker
+	(*WhereRequest)(nil),      // 15: relay.fleet.WhereRequest
+	(*Flows)(nil),             // 16: relay.fleet.Flows
+	(*FlowState)(nil),         // 17: relay.fleet.FlowState
+	(*ProxyReports)(nil),      // 18: relay.fleet.ProxyReports
+	(*ProxyReport)(nil),       // 19: relay.fleet.ProxyReport
+	(*MoveRequest)(nil),       // 20: relay.fleet.MoveRequest
+	(*Progress)(nil),          // 21: relay.fleet.Progress
+	(*Envelope)(nil),          // 22: relay.fleet.Envelope
+	(*Receipt)(nil),           // 23: relay.fleet.Receipt
+	(*Peer)(nil),              // 24: relay.fleet.Peer
+	(*Claims)(nil),            // 25: relay.fleet.Claims
+	(*Offer)(nil),             // 26: relay.fleet.Offer
+	(*Demand)(nil),            // 27: relay.fleet.Demand
+	(*Refuse)(nil),            // 28: relay.fleet.Refuse
+	(*Prepare)(nil),           // 29: relay.fleet.Prepare
+	(*Opening)(nil),           // 30: relay.fleet.Opening
+	(*Conn)(nil),              // 31: relay.fleet.Conn
+	(*Straggler)(nil),         // 32: relay.fleet.Straggler
+	(*Quiet)(nil),             // 33: relay.fleet.Quiet
+	(*List)(nil),              // 34: relay.fleet.List
+	(*Held)(nil),              // 35: relay.fleet.Held
+	(*HeldFlow)(nil),          // 36: relay.fleet.HeldFlow
+	(*Ended)(nil),             // 37: relay.fleet.Ended
+	(*Vote)(nil),              // 38: relay.fleet.Vote
+	(*Refusal)(nil),           // 39: relay.fleet.Refusal
+	(*Frozen)(nil),            // 40: relay.fleet.Frozen
+	(*Ticket)(nil),            // 41: relay.fleet.Ticket
+	(*Holdings)(nil),          // 42: relay.fleet.Holdings
+	(*StoredCommit)(nil),      // 43: relay.fleet.StoredCommit
+	(*Change)(nil),            // 44: relay.fleet.Change
+	(*Intents)(nil),           // 45: relay.fleet.Intents
+	nil,                       // 46: relay.fleet.GatewayStatus.CountersEntry
+	nil,                       // 47: relay.fleet.GatewayStatus.RoomEntry
+	nil,                       // 48: relay.fleet.GatewayStatus.PortsEntry
+	(*workerlink.Report)(nil), // 49: relay.worker.Report
+	(*workerlink.Cargo)(nil),  // 50: relay.worker.Cargo
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
 	5,  // 1: relay.fleet.FrontStatus.build:type_name -> relay.fleet.Build
 	6,  // 2: relay.fleet.Build.newest:type_name -> relay.fleet.Versions
 	6,  // 3: relay.fleet.Build.pinned:type_name -> relay.fleet.Versions
-	25, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
+	27, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
 	3,  // 6: relay.fleet.ArrivalsReport.cut_off:type_name -> relay.fleet.Reason
 	3,  // 7: relay.fleet.ArrivalsReport.doubt:type_name -> relay.fleet.Reason
-	22, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	24, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
 	3,  // 9: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	44, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	45, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
-	46, // 12: relay.fleet.GatewayStatus.ports:type_name -> relay.fleet.GatewayStatus.PortsEntry
+	46, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	47, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	48, // 12: relay.fleet.GatewayStatus.ports:type_name -> relay.fleet.GatewayStatus.PortsEntry
 	9,  // 13: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
 	5,  // 14: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
 	14, // 15: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
 	15, // 16: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
 	3,  // 17: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
-	1,  // 18: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
-	3,  // 19: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
-	3,  // 20: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	22, // 21: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	22, // 22: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	24, // 23: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	26, // 24: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	27, // 25: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	36, // 26: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	2,  // 27: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	2,  // 28: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	23, // 29: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	32, // 30: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	33, // 31: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	21, // 32: relay.fleet.Envelope.receipt:type_name -> relay.fleet.Receipt
-	3,  // 33: relay.fleet.Receipt.why:type_name -> relay.fleet.Reason
-	23, // 34: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	25, // 35: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	25, // 36: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
-	3,  // 37: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	29, // 38: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	30, // 39: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	35, // 40: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	31, // 41: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	35, // 42: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
-	28, // 43: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
-	22, // 44: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	23, // 45: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	23, // 46: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	34, // 47: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	35, // 48: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
-	37, // 49: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 50: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	47, // 51: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
-	38, // 52: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
-	22, // 53: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	23, // 54: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	43, // 55: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	23, // 56: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	23, // 57: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	41, // 58: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	22, // 59: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	40, // 60: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	40, // 61: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	22, // 62: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	23, // 63: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	20, // 64: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 65: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 66: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	22, // 67: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
-	12, // 68: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	18, // 69: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 70: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 71: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	12, // 72: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	15, // 73: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	15, // 74: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
-	2,  // 75: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 76: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 77: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	11, // 78: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	11, // 79: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	10, // 80: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
-	19, // 81: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	19, // 82: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 83: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	19, // 84: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	13, // 85: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	17, // 86: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	16, // 87: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
-	4,  // 88: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 89: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	77, // [77:90] is the sub-list for method output_type
-	64, // [64:77] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	19, // 18: relay.fleet.ProxyReports.reports:type_name -> relay.fleet.ProxyReport
+	49, // 19: relay.fleet.ProxyReport.report:type_name -> relay.worker.Report
+	1,  // 20: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
+	3,  // 21: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
+	3,  // 22: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
+	24, // 23: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
+	24, // 24: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
+	26, // 25: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
+	28, // 26: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
+	29, // 27: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
+	38, // 28: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
+	2,  // 29: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
+	2,  // 30: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
+	25, // 31: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
+	34, // 32: relay.fleet.Envelope.list:type_name -> relay.fleet.List
+	35, // 33: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
+	23, // 34: relay.fleet.Envelope.receipt:type_name -> relay.fleet.Receipt
+	3,  // 35: relay.fleet.Receipt.why:type_name -> relay.fleet.Reason
+	25, // 36: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
+	27, // 37: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
+	27, // 38: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
+	3,  // 39: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
+	31, // 40: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
+	32, // 41: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
+	37, // 42: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
+	33, // 43: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
+	37, // 44: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
+	30, // 45: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
+	24, // 46: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
+	25, // 47: relay.fleet.List.claim:type_name -> relay.fleet.Claims
+	25, // 48: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
+	36, // 49: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
+	37, // 50: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
+	39, // 51: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
+	3,  // 52: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
+	50, // 53: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
+	40, // 54: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
+	24, // 55: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	25, // 56: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	45, // 57: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	25, // 58: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	25, // 59: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	43, // 60: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	24, // 61: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	42, // 62: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	42, // 63: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	24, // 64: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	25, // 65: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	22, // 66: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
+	2,  // 67: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 68: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	24, // 69: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
+	12, // 70: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	20, // 71: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 72: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 73: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	12, // 74: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	15, // 75: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	15, // 76: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 77: relay.fleet.Agent.Proxies:input_type -> relay.fleet.Empty
+	2,  // 78: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 79: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	2,  // 80: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
+	11, // 81: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	11, // 82: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	10, // 83: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
+	21, // 84: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	21, // 85: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 86: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	21, // 87: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	13, // 88: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	17, // 89: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	16, // 90: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	18, // 91: relay.fleet.Agent.Proxies:output_type -> relay.fleet.ProxyReports
+	4,  // 92: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 93: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	80, // [80:94] is the sub-list for method output_type
+	66, // [66:80] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -3999,7 +4126,7 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_relay_proto_msgTypes[18].OneofWrappers = []any{
+	file_relay_proto_msgTypes[20].OneofWrappers = []any{
 		(*Envelope_Offer)(nil),
 		(*Envelope_Admit)(nil),
 		(*Envelope_Refuse)(nil),
@@ -4019,7 +4146,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

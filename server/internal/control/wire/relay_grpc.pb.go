@@ -32,6 +32,7 @@ const (
 	Agent_DryRun_FullMethodName   = "/relay.fleet.Agent/DryRun"
 	Agent_Where_FullMethodName    = "/relay.fleet.Agent/Where"
 	Agent_Find_FullMethodName     = "/relay.fleet.Agent/Find"
+	Agent_Proxies_FullMethodName  = "/relay.fleet.Agent/Proxies"
 )
 
 // AgentClient is the client API for Agent service.
@@ -58,6 +59,8 @@ type AgentClient interface {
 	Where(ctx context.Context, in *WhereRequest, opts ...grpc.CallOption) (*FlowState, error)
 	// Find lists the flows that this gateway has of a client's address, whatever their ports.
 	Find(ctx context.Context, in *WhereRequest, opts ...grpc.CallOption) (*Flows, error)
+	// Proxies passes on what this gateway's proxies have last said of their backends.
+	Proxies(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ProxyReports, error)
 }
 
 type agentClient struct {
@@ -199,6 +202,16 @@ func (c *agentClient) Find(ctx context.Context, in *WhereRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *agentClient) Proxies(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ProxyReports, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProxyReports)
+	err := c.cc.Invoke(ctx, Agent_Proxies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AgentServer is the server API for Agent service.
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
@@ -223,6 +236,8 @@ type AgentServer interface {
 	Where(context.Context, *WhereRequest) (*FlowState, error)
 	// Find lists the flows that this gateway has of a client's address, whatever their ports.
 	Find(context.Context, *WhereRequest) (*Flows, error)
+	// Proxies passes on what this gateway's proxies have last said of their backends.
+	Proxies(context.Context, *Empty) (*ProxyReports, error)
 	mustEmbedUnimplementedAgentServer()
 }
 
@@ -265,6 +280,9 @@ func (UnimplementedAgentServer) Where(context.Context, *WhereRequest) (*FlowStat
 }
 func (UnimplementedAgentServer) Find(context.Context, *WhereRequest) (*Flows, error) {
 	return nil, status.Error(codes.Unimplemented, "method Find not implemented")
+}
+func (UnimplementedAgentServer) Proxies(context.Context, *Empty) (*ProxyReports, error) {
+	return nil, status.Error(codes.Unimplemented, "method Proxies not implemented")
 }
 func (UnimplementedAgentServer) mustEmbedUnimplementedAgentServer() {}
 func (UnimplementedAgentServer) testEmbeddedByValue()               {}
@@ -460,6 +478,24 @@ func _Agent_Find_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Agent_Proxies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AgentServer).Proxies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Agent_Proxies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AgentServer).Proxies(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Agent_ServiceDesc is the grpc.ServiceDesc for Agent service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -498,6 +534,10 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Find",
 			Handler:    _Agent_Find_Handler,
+		},
+		{
+			MethodName: "Proxies",
+			Handler:    _Agent_Proxies_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

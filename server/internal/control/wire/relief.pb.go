@@ -23,8 +23,8 @@ const (
 
 type ListenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tags          []uint32               `protobuf:"fixed32,1,rep,packed,name=tags,proto3" json:"tags,omitempty"`                             // of the caller's probes
-	WantsRouters  bool                   `protobuf:"varint,2,opt,name=wants_routers,json=wantsRouters,proto3" json:"wants_routers,omitempty"` // which cost far more to list
+	Tags          []uint32               `protobuf:"fixed32,1,rep,packed,name=tags,proto3" json:"tags,omitempty"`           // of the caller's probes
+	IdleNs        int64                  `protobuf:"varint,2,opt,name=idle_ns,json=idleNs,proto3" json:"idle_ns,omitempty"` // for which the caller has had no packet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,18 +66,18 @@ func (x *ListenRequest) GetTags() []uint32 {
 	return nil
 }
 
-func (x *ListenRequest) GetWantsRouters() bool {
+func (x *ListenRequest) GetIdleNs() int64 {
 	if x != nil {
-		return x.WantsRouters
+		return x.IdleNs
 	}
-	return false
+	return 0
 }
 
 type ListenReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Announcement  uint32                 `protobuf:"varint,1,opt,name=announcement,proto3" json:"announcement,omitempty"` // a routing.Announcement
 	Tags          []uint32               `protobuf:"fixed32,2,rep,packed,name=tags,proto3" json:"tags,omitempty"`         // those that came
-	Routers       []string               `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`            // with which it has a BGP session
+	Ways          []*Way                 `protobuf:"bytes,3,rep,name=ways,proto3" json:"ways,omitempty"`                  // by which it has had packets while the caller had none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,25 +126,80 @@ func (x *ListenReply) GetTags() []uint32 {
 	return nil
 }
 
-func (x *ListenReply) GetRouters() []string {
+func (x *ListenReply) GetWays() []*Way {
 	if x != nil {
-		return x.Routers
+		return x.Ways
 	}
 	return nil
+}
+
+type Way struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Router        string                 `protobuf:"bytes,1,opt,name=router,proto3" json:"router,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Way) Reset() {
+	*x = Way{}
+	mi := &file_relief_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Way) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Way) ProtoMessage() {}
+
+func (x *Way) ProtoReflect() protoreflect.Message {
+	mi := &file_relief_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Way.ProtoReflect.Descriptor instead.
+func (*Way) Descriptor() ([]byte, []int) {
+	return file_relief_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Way) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *Way) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
 }
 
 var File_relief_proto protoreflect.FileDescriptor
 
 const file_relief_proto_rawDesc = "" +
 	"\n" +
-	"\frelief.proto\x12\vrelay.fleet\"H\n" +
+	"\frelief.proto\x12\vrelay.fleet\"<\n" +
 	"\rListenRequest\x12\x12\n" +
-	"\x04tags\x18\x01 \x03(\aR\x04tags\x12#\n" +
-	"\rwants_routers\x18\x02 \x01(\bR\fwantsRouters\"_\n" +
+	"\x04tags\x18\x01 \x03(\aR\x04tags\x12\x17\n" +
+	"\aidle_ns\x18\x02 \x01(\x03R\x06idleNs\"k\n" +
 	"\vListenReply\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x12\n" +
-	"\x04tags\x18\x02 \x03(\aR\x04tags\x12\x18\n" +
-	"\arouters\x18\x03 \x03(\tR\arouters2H\n" +
+	"\x04tags\x18\x02 \x03(\aR\x04tags\x12$\n" +
+	"\x04ways\x18\x03 \x03(\v2\x10.relay.fleet.WayR\x04ways\"-\n" +
+	"\x03Way\x12\x16\n" +
+	"\x06router\x18\x01 \x01(\tR\x06router\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to2H\n" +
 	"\x06Relief\x12>\n" +
 	"\x06Listen\x12\x1a.relay.fleet.ListenRequest\x1a\x18.relay.fleet.ListenReplyB9Z7github.com/tidewater/relay/server/internal/control/wireb\x06proto3"
 
@@ -160,19 +215,21 @@ func file_relief_proto_rawDescGZIP() []byte {
 	return file_relief_proto_rawDescData
 }
 
-var file_relief_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_relief_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_relief_proto_goTypes = []any{
 	(*ListenRequest)(nil), // 0: relay.fleet.ListenRequest
 	(*ListenReply)(nil),   // 1: relay.fleet.ListenReply
+	(*Way)(nil),           // 2: relay.fleet.Way
 }
 var file_relief_proto_depIdxs = []int32{
-	0, // 0: relay.fleet.Relief.Listen:input_type -> relay.fleet.ListenRequest
-	1, // 1: relay.fleet.Relief.Listen:output_type -> relay.fleet.ListenReply
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: relay.fleet.ListenReply.ways:type_name -> relay.fleet.Way
+	0, // 1: relay.fleet.Relief.Listen:input_type -> relay.fleet.ListenRequest
+	1, // 2: relay.fleet.Relief.Listen:output_type -> relay.fleet.ListenReply
+	2, // [2:3] is the sub-list for method output_type
+	1, // [1:2] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_relief_proto_init() }
@@ -186,7 +243,7 @@ func file_relief_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relief_proto_rawDesc), len(file_relief_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,7 @@ var callers = map[string]fleet.Roles{
 	Agent_DryRun_FullMethodName:  operators,
 	Agent_Where_FullMethodName:   operators,
 	Agent_Find_FullMethodName:    operators,
+	Agent_Proxies_FullMethodName: operators,
 	Front_Leave_FullMethodName:   operators,
 	Host_Order_FullMethodName:    operators,
 	Host_Lift_FullMethodName:     operators,

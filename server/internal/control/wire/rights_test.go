@@ -59,7 +59,7 @@ func TestEachRoleIsRefusedWhatIsNotItsOwn(t *testing.T) {
 	services, paths := map[string][]grpc.StreamDesc{}, map[string]string{}
 	offer := func(service, method string) {
 		services[service] = append(services[service], grpc.StreamDesc{StreamName: method, Handler: answer, ServerStreams: true})
-		paths[method] = "/" + service + "/" + method
+		paths[service[strings.LastIndex(service, ".")+1:]+"."+method] = "/" + service + "/" + method
 	}
 	eachCall(offer)
 	offer("later", "Unlisted")
@@ -79,20 +79,25 @@ func TestEachRoleIsRefusedWhatIsNotItsOwn(t *testing.T) {
 		})
 	}
 
-	const orders = " Drain Move Undrain Cancel Order Lift Leave Where Find DryRun"
+	const (
+		reports = "Agent.Status Agent.Probe Balancer.Survey Front.Status Host.Describe"
+		orders  = " Agent.Drain Agent.Move Agent.Undrain Agent.Cancel Agent.DryRun Agent.Where Agent.Find Agent.Proxies" +
+			" Balancer.Shed Front.Leave Host.Order Host.Lift"
+		handoffs = " Agent.Deliver Agent.Arrivals Balancer.Current Balancer.Reserve Balancer.PassOn Balancer.Shed Planner.Review"
+	)
 	for who, c := range map[string]struct {
 		id  *pki.Identity
 		may string
 	}{
-		"an operator":     {issue(fleet.OperatorRole, other), "Status Shed" + orders},
-		"the host itself": {issue(fleet.FrontRole, self), "Status Shed" + orders},
-		"a gateway":       {issue(fleet.GatewayRole, other), "Status Shed Arrivals Reserve PassOn"},
-		"a front":         {issue(fleet.FrontRole, other), "Status"},
-		"a store":         {issue(fleet.StoreRole, other), "Status"},
+		"an operator":     {issue(fleet.OperatorRole, other), reports + orders},
+		"the host itself": {issue(fleet.FrontRole, self), reports + orders + " Relief.Listen"},
+		"a gateway":       {issue(fleet.GatewayRole, other), reports + handoffs},
+		"a front":         {issue(fleet.FrontRole, other), reports + " Relief.Listen"},
+		"a store":         {issue(fleet.StoreRole, other), reports},
 	} {
 		pool := NewPool(c.id, dial)
 		defer pool.Close()
-		for method := range strings.FieldsSeq("Status Shed Arrivals Reserve PassOn Unlisted" + orders) {
+		for method := range paths {
 			want := codes.PermissionDenied
 			if slices.Contains(strings.Fields(c.may), method) {
 				want = codes.OK
@@ -105,7 +110,7 @@ func TestEachRoleIsRefusedWhatIsNotItsOwn(t *testing.T) {
 
 	fronts := NewFrontPool(issue(fleet.OperatorRole, other), dial)
 	defer fronts.Close()
-	if err := call(fronts, "Status"); err == nil || !strings.Contains(err.Error(), "has the role gateway, and this takes front") {
+	if err := call(fronts, "Front.Status"); err == nil || !strings.Contains(err.Error(), "has the role gateway, and this takes front") {
 		t.Errorf("a gateway's certificate at a front's port: %v", err)
 	}
 }

@@ -256,6 +256,7 @@ func TestASuccessorTakesTheShareOfOneThatDoesNot(t *testing.T) {
 	m.store.Members, m.store.Present = gateways(3), []string{"gw3"}
 	m.store.Members.Gateways[0].Unheard = 1
 	m.watch()
+	due := m.now + failover.ResetProof + 6*time.Second
 	m.run(failover.ResetProof + 2*time.Second)
 	m.store.Present = []string{"gw2", "gw3"}
 	for m.store.Members.Gateways[2].Bypassed == 0 && m.now < time.Hour+8*time.Second {
@@ -264,7 +265,10 @@ func TestASuccessorTakesTheShareOfOneThatDoesNot(t *testing.T) {
 	m.watch()
 	m.run(failover.ResetProof) // gw3 may have taken its share, and be resetting
 	m.expect(steering.Route{})
-	m.run(2 * time.Second)
+	if m.now > due {
+		t.Fatalf("the share is %v late", m.now-due)
+	}
+	m.run(due - m.now)
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: gw(3).Addr})
 }
 

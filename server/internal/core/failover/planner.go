@@ -31,10 +31,12 @@ type Planner struct {
 	view  View
 	marks []mark
 
-	dueAt    time.Duration // for the first planner
-	failedAt time.Duration // of the latest death
-	pause    time.Duration
-	busy     int64 // the last revision at which it knew some planner to be at work
+	dueAt     time.Duration // for the first planner
+	failedAt  time.Duration // of the latest death
+	pause     time.Duration
+	busy      int64 // the last revision at which it knew some planner to be at work
+	announced int64
+	leads     bool // it made the last writes, and has yet to finish, so those before it have had their turns
 
 	untaken   uint64 // the digest of the shares that were waiting in the last census
 	untakenAt time.Duration
@@ -69,7 +71,7 @@ func (p *Planner) See(now time.Duration, v View) {
 	before := p.view
 	p.noteMarks(now, v)
 	if p.view, p.pause = v, shortestPause; before.Generation != v.Generation {
-		p.busy = 0
+		p.busy, p.announced, p.leads = 0, 0, false
 	}
 	if p.dueAt != Never {
 		p.dueBy(now + shortestPause) // some gateway may have become fit to inherit
@@ -109,11 +111,14 @@ func (p *Planner) dueBy(at time.Duration) { p.dueAt = min(p.dueAt, at) }
 
 // turn is how long it leaves the work to others.
 func (p *Planner) turn() time.Duration {
-	planners, others := placement.Planners(p.view.Members)
-	if i := slices.Index(planners, p.self); i >= 0 {
-		return min(time.Duration(i)*betweenPlanners, longestTurn)
+	switch place, plans := placement.Place(p.view.Members, p.self); {
+	case p.leads:
+		return 0
+	case plans:
+		return min(time.Duration(place)*betweenPlanners, longestTurn)
+	default:
+		return lastResort + time.Duration(place+1)*betweenOthers
 	}
-	return lastResort + time.Duration(slices.Index(others, p.self)+1)*betweenOthers
 }
 
 // Generation is that of the store which it may read and write. It is empty until its first View.
@@ -179,6 +184,7 @@ func NeedsPlan(m fleet.Members, g fleet.Gateway, owner steering.Peer) bool {
 
 // Glanced reports whether to read a census.
 func (p *Planner) Glanced(now time.Duration, g Glance) bool {
+	p.leads = p.leads && g.BusyAt <= p.busy && g.SettledAt < g.FailedAt
 	if g.SettledAt >= g.FailedAt {
 		return false
 	}
@@ -189,6 +195,15 @@ func (p *Planner) Glanced(now time.Duration, g Glance) bool {
 	}
 	return true
 }
+
+// Announces reports whether to tell the others before it reads the census that g calls for, which may take longer than they wait.
+// It does so once for each failure, and the first planner only if none has, so one that is stuck cannot keep them waiting.
+func (p *Planner) Announces(g Glance) bool {
+	return g.BusyAt < g.FailedAt || p.announced < g.FailedAt && p.turn() > 0
+}
+
+// Announced takes the revision at which it did.
+func (p *Planner) Announced(revision int64) { p.announced, p.busy = revision, max(p.busy, revision) }
 
 // Read comes before a census, whether that is due or a gateway has asked. [Planner.Planned] or [Planner.Failed] must follow.
 func (p *Planner) Read(now time.Duration, buckets uint32) Reading {
@@ -207,6 +222,7 @@ func (p *Planner) Read(now time.Duration, buckets uint32) Reading {
 
 // Planned takes a plan that has been tried, and the revision of its report, or zero if it made none.
 func (p *Planner) Planned(now time.Duration, plan *Plan, reported int64) {
+	p.leads = !plan.settled && reported != 0 && (p.leads || plan.HasWrites())
 	if plan.untaken != p.untaken {
 		p.untaken, p.untakenAt, p.pause = plan.untaken, now, shortestPause
 	}

@@ -12,8 +12,9 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// plannersOf returns one for each gateway that is left once the first has died, in the order in which they act.
-func plannersOf(n int) (all []*failover.Planner) {
+// hundredPlanners returns one for each gateway that is left once the first has died, in the order in which they act.
+func hundredPlanners() (all []*failover.Planner) {
+	const n = 100
 	before, after := gateways(n), gateways(n)
 	after.Gateways[0].Life = fleet.Dead
 	planners, others := placement.Planners(after)
@@ -29,7 +30,7 @@ func plannersOf(n int) (all []*failover.Planner) {
 }
 
 func TestEachPlannerLeavesTheWorkToThoseBeforeIt(t *testing.T) {
-	all := plannersOf(100)
+	all := hundredPlanners()
 	for i, want := range map[int]time.Duration{0: 0, 1: 500 * time.Millisecond, 15: 2 * time.Second} {
 		if got := all[i].NextAt() - time.Hour; got != want {
 			t.Errorf("planner %d waits %v", i, got)
@@ -56,7 +57,7 @@ func TestEachPlannerLeavesTheWorkToThoseBeforeIt(t *testing.T) {
 }
 
 func TestAnEarlierFailureDoesNotHaveAPlannerActOutOfTurnOnALaterOne(t *testing.T) {
-	p, members := plannersOf(100)[50], gateways(100)
+	p, members := hundredPlanners()[50], gateways(100)
 	members.Gateways[0].Life = fleet.Dead
 	first := p.NextAt()
 	for i, now := 1, first-2*time.Second; now < p.NextAt(); i, now = i+1, now+time.Second {
@@ -132,4 +133,33 @@ func TestAReturningGatewayAsksAgainAboutABucketThatCameUpAfterItsQuestion(t *tes
 	}
 	m.run(3 * time.Second)
 	m.expect(steering.Route{Kind: steering.Forward, Epoch: 3, Peer: gw(1).Addr})
+}
+
+func TestAPlannerThatIsStuckAnnouncesItselfOnlyOnce(t *testing.T) {
+	all := hundredPlanners()
+	untouched, atWork := failover.Glance{FailedAt: 10, BusyAt: 6}, failover.Glance{FailedAt: 10, BusyAt: 12}
+	if !all[0].Announces(untouched) || all[0].Announces(atWork) {
+		t.Error("the first planner must announce itself only if none has, though it keeps restarting")
+	}
+	if !all[5].Announces(atWork) {
+		t.Error("those that wait alike would all read a census at once")
+	}
+	all[5].Announced(13)
+	if atWork.BusyAt = 13; all[5].Announces(atWork) || !all[5].Announces(failover.Glance{FailedAt: 14, BusyAt: 15}) {
+		t.Error("a planner must announce itself once for each failure")
+	}
+}
+
+func TestAPlannerThatHasActedWaitsForNoOtherUntilOneActsToo(t *testing.T) {
+	p := hundredPlanners()[15]
+	now := p.NextAt()
+	p.Due(now)
+	p.Planned(now, &failover.Plan{Forget: []steering.Peer{gw(1)}}, 12)
+	if wait := p.NextAt() - now; wait >= time.Second {
+		t.Errorf("it waits %v to go on", wait)
+	}
+	now = p.NextAt()
+	if !p.Due(now) || p.Glanced(now, failover.Glance{FailedAt: 10, SettledAt: failover.Unsettled, BusyAt: 13}) || p.NextAt() != now+2*time.Second {
+		t.Error("it goes on though another is at work")
+	}
 }

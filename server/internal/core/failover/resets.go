@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -16,6 +17,7 @@ type Waiter struct {
 	Flow   steering.Flow
 	Ack    uint32     // its last, which is the sequence number that it takes a reset with
 	Holder netip.Addr // that got the copy
+	Other  netip.Addr // a second holder that may have the connection, if there is one
 	Quiet  bool       // its bucket still is, or is moving, or it still has a straggler's route
 }
 
@@ -65,12 +67,16 @@ func (r *Resetter) Due(now time.Duration, waiters []Waiter) (due Resets) {
 			serving++
 		}
 	}
+	isLost := func(addr netip.Addr) bool { return r.died[addr] || down[addr] }
 	for _, w := range waiters {
-		if !r.died[w.Holder] && !down[w.Holder] {
+		other := cmp.Or(w.Other, w.Holder)
+		died := r.died[w.Holder] && r.died[other]
+		// Of two holders, one may have listed its connections before it was lost. Its death is then not worth waiting for.
+		if !isLost(w.Holder) || !isLost(other) || other != w.Holder && !died && !w.Quiet {
 			due.Forget = append(due.Forget, w)
-		} else if lost[w.Holder] = true; r.died[w.Holder] && w.Quiet {
+		} else if lost[w.Holder], lost[other] = true, true; died && w.Quiet {
 			due.More = true
-		} else if r.died[w.Holder] {
+		} else if died {
 			due.Send = append(due.Send, w)
 		}
 	}

@@ -41,6 +41,33 @@ func TestAWaiterIsResetOnlyOnceItsHolderIsDead(t *testing.T) {
 	}
 }
 
+func TestAWaiterOfTwoHoldersIsResetOnlyOnceBothAreDead(t *testing.T) {
+	alive, unheard, dead := func(*fleet.Gateway) {}, func(g *fleet.Gateway) { g.Unheard = 1 }, func(g *fleet.Gateway) { g.Life = fleet.Dead }
+	for name, c := range map[string]struct {
+		one, other   func(*fleet.Gateway)
+		quiet        bool
+		send, forget int
+	}{
+		"both are dead":                     {dead, dead, false, 2, 0},
+		"the bucket is still quiet":         {dead, dead, true, 0, 0},
+		"both are unheard":                  {unheard, unheard, true, 0, 0},
+		"one may return":                    {dead, unheard, true, 0, 0},
+		"one was lost after it gave a list": {dead, unheard, false, 0, 2},
+		"one lives":                         {dead, alive, true, 0, 2},
+		"one lives, and has given a list":   {dead, alive, false, 0, 2},
+	} {
+		r, m := failover.NewResetter(failover.DefaultResetRate), gateways(6)
+		c.one(&m.Gateways[0])
+		c.other(&m.Gateways[1])
+		r.See(m)
+		a, b := gw(1).Addr, gw(2).Addr
+		due := r.Due(time.Hour, []failover.Waiter{{Holder: a, Other: b, Quiet: c.quiet}, {Holder: b, Other: a, Quiet: c.quiet}})
+		if len(due.Send) != c.send || len(due.Forget) != c.forget {
+			t.Errorf("%s: it resets %d and forgets %d", name, len(due.Send), len(due.Forget))
+		}
+	}
+}
+
 func TestTheClientsOfSeveralGatewaysAreResetAtTheFleetsRate(t *testing.T) {
 	for _, rate := range []int{2, 400} { // of which each of four survivors has a quarter
 		r, m := failover.NewResetter(rate), gateways(6)

@@ -188,7 +188,7 @@ func (m *Member) goOnReviewing() Request {
 	return m.next()
 }
 
-// deaths names the dead among the Node's partners, and the buckets committed to them that may be only pending on another gateway.
+// deaths names the dead among the Node's partners, and the buckets committed to them that may have no new owner yet.
 func (m *Member) deaths() handoff.Died {
 	r := m.review
 	died := handoff.Died{Peers: r.Dead}
@@ -196,7 +196,10 @@ func (m *Member) deaths() handoff.Died {
 		return died
 	}
 	for _, b := range m.committed() {
-		if t := r.Tops[b]; r.leavesOut(b) || t.Pending && t.Owner != m.Self {
+		t := r.Tops[b]
+		// A planner owes nothing to a source that it sees as unheard, and no bucket is dealt once its last claim is gone.
+		lastClaim := t.Owner == m.Self && !t.Pending
+		if r.leavesOut(b) || lastClaim || t.Pending && t.Owner != m.Self {
 			died.Pending = append(died.Pending, b)
 		}
 	}

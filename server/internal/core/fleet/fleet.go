@@ -129,17 +129,20 @@ type Members struct {
 
 // Named finds a gateway by name.
 func (m Members) Named(name string) (Gateway, bool) {
-	return m.find(func(g Gateway) bool { return g.Name == name })
+	return m.find(func(g *Gateway) bool { return g.Name == name })
 }
 
 // At finds a gateway by address.
 func (m Members) At(addr netip.Addr) (Gateway, bool) {
-	return m.find(func(g Gateway) bool { return g.Addr == addr })
+	return m.find(func(g *Gateway) bool { return g.Addr == addr })
 }
 
-func (m Members) find(match func(Gateway) bool) (Gateway, bool) {
-	if i := slices.IndexFunc(m.Gateways, match); i >= 0 {
-		return m.Gateways[i], true
+// find copies no record but the one, since there may be thousands.
+func (m Members) find(match func(*Gateway) bool) (Gateway, bool) {
+	for i := range m.Gateways {
+		if match(&m.Gateways[i]) {
+			return m.Gateways[i], true
+		}
 	}
 	return Gateway{}, false
 }

@@ -70,7 +70,7 @@ func (m Members) HasNodeAt(addr netip.Addr) bool {
 // LiftedSinceMissed returns those of Missed that serve. So the order has been lifted, and a stale memory has brought it back.
 func (m Members) LiftedSinceMissed() []string {
 	return slices.DeleteFunc(slices.Clone(m.Missed), func(host string) bool {
-		if g, isGateway := m.find(func(g Gateway) bool { return g.Addr.String() == host }); isGateway {
+		if g, isGateway := m.find(func(g *Gateway) bool { return g.Addr.String() == host }); isGateway {
 			return !g.TakesBuckets()
 		}
 		return !slices.ContainsFunc(m.Fronts, func(f Front) bool { return f.Addr.String() == host && f.Mode == Serving })

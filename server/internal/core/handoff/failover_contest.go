@@ -14,7 +14,7 @@ import (
 // A half-open socket proves nothing either way. Its SYN may be forged, or its
 // client may already think itself connected. So it is given time to finish.
 //
-// A TIME_WAIT never ends a connection, or a handshake. The owner keeps its numbers, which is all that its client needs.
+// A TIME_WAIT never ends a connection, or a handshake that its client has answered. The owner keeps its numbers, which is all that its client needs.
 //
 // Both sides ask their kernels, for the ledger may still have a connection that has ended.
 
@@ -49,7 +49,7 @@ func (n *Node) winner(b *bucket, h HeldFlow, holder steering.Peer, seen kernelSt
 		return nobodyYet
 	case own == HalfOpen || own == NoSocket:
 		return theHolder
-	case own == TimeWait && h.State == Open:
+	case own == TimeWait && (h.State == Open || h.Answered):
 		return theHolder
 	case h.State == HalfOpen && h.Age >= handshakeTimeout:
 		return theOwner

@@ -189,7 +189,7 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 			if n.stateOf(e, seen) == TimeWait {
 				held.Ended = append(held.Ended, n.asEnded(e))
 			}
-			h := HeldFlow{Flow: e.flow, State: n.stateOf(e, seen), Age: n.age(e)}
+			h := HeldFlow{Flow: e.flow, State: n.stateOf(e, seen), Age: n.age(e), Answered: e.openingAt(e.acked) >= 0}
 			if open && slices.Contains(l.Rivals, e.flow) {
 				h.Hearing, h.Oldest = n.hearingFor(e, owner), e.state == served && max(e.since, e.born) < b.soleAt
 			}

@@ -86,6 +86,8 @@ func (n *Node) tendOpenings(e *entry, seen KernelState) bool {
 	case e.route.Kind == steering.Local && !b.awaiting && n.now >= b.fullUntil && n.canMoveOpenings(e):
 		b.hasOpenings = b.hasOpenings || kept || n.now >= b.leftAt+finishingFor
 		return true
+	case kept && b.awaiting && e.openingAt(e.acked) >= 0:
+		return true // its client has answered, and it is only that wait which keeps it from its owner
 	}
 	return kept && !n.overdue(e)
 }

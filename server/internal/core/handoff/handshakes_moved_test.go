@@ -114,6 +114,25 @@ func TestAMovedHandshakeIsForgottenInTheEnd(t *testing.T) {
 	}
 }
 
+func TestADrainSparesAnAnsweredHandshakeThatAFloodKeepsFromItsOwner(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		n, b := owner()
+		n.recallOpenings([]steering.Opening{theOpening})
+		leaveAll(n)
+		b.awaiting, b.patientUntil = true, time.Minute
+		if answered {
+			n.Step(n.now, Acknowledged{Keys: []steering.OpeningKey{theOpening.Key()}})
+		}
+		for now := time.Second; now <= handshakeTimeout+2*time.Second; now += time.Second {
+			recallAll(n, now)
+			n.Step(now, Observed{Observations: []Observation{{Flow: theFlow, State: NoSocket}}})
+		}
+		if kept := n.openings > 0; kept != answered {
+			t.Errorf("answered: %v, but kept: %v", answered, kept)
+		}
+	}
+}
+
 // The last agent made that socket, and died before it was active.
 func TestAMovedHandshakeOutlivesTheReportOfASocketThatWasDestroyed(t *testing.T) {
 	n, _ := owner()

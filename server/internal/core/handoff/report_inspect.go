@@ -117,11 +117,12 @@ func (n *Node) hasWorker(port uint16) bool {
 // A FlowState is what one gateway knows of a flow.
 type FlowState struct {
 	OwnsBucket   bool
-	Epoch        steering.Epoch // of the bucket
-	Moving       bool           // the bucket is in a handoff
-	ForwardsTo   netip.Addr     // if the flow's packets go on to another gateway
-	Process      int            // of the worker that holds it here, if one does
-	StaysBecause reason.Reason  // if it is a straggler here
+	Epoch        steering.Epoch   // of the bucket
+	Moving       bool             // the bucket is in a handoff
+	ForwardsTo   netip.Addr       // if the flow's packets go on to another gateway
+	Process      int              // of the worker that holds it here, if one does
+	StaysBecause reason.Reason    // if it is a straggler here
+	Backends     []netip.AddrPort // of its legs
 }
 
 // FlowsOf returns those of a client's address that have a socket here.
@@ -150,7 +151,7 @@ func (n *Node) Where(f steering.Flow) FlowState {
 			route = e.route
 		}
 		if e.state == served {
-			w.Process = e.worker.process.id
+			w.Process, w.Backends = e.worker.process.id, e.group.backendsOf(e)
 		}
 		if e.pinned() && !b.owned() {
 			w.StaysBecause = n.blocker(e)
@@ -161,6 +162,15 @@ func (n *Node) Where(f steering.Flow) FlowState {
 		w.ForwardsTo = route.Peer
 	}
 	return w
+}
+
+func (g *group) backendsOf(client *entry) (backends []netip.AddrPort) {
+	if g != nil && g.members[0] == client {
+		for _, leg := range g.members[1:] {
+			backends = append(backends, leg.flow.Client)
+		}
+	}
+	return backends
 }
 
 // Holder returns the worker that holds the socket of f, and its name for that. Both are zero if none does.

@@ -89,6 +89,7 @@ func (o OpenListeners) apply(n *Node) { n.openListeners = o.Ports }
 func (b Backends) apply(n *Node) {
 	if w := n.worker(b.Worker); w != nil {
 		w.checksBackends, w.noBackend = b.Checked, b.Checked && !b.Reached
+		w.routesReached, w.routesMissed = b.RoutesReached&^b.RoutesMissed, b.RoutesMissed
 	}
 }
 

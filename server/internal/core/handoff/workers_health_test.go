@@ -125,3 +125,28 @@ func TestATargetThatCannotServeAPortRefusesItsBuckets(t *testing.T) {
 		}
 	}
 }
+
+func TestATargetMustReachEveryRouteThatTheSourceDoes(t *testing.T) {
+	type routes struct{ reached, missed uint64 }
+	for name, c := range map[string]struct {
+		source, target routes
+		refuses        bool
+	}{
+		"the target is cut off from one": {routes{3, 0}, routes{1, 2}, true},
+		"each is cut off from another":   {routes{2, 1}, routes{1, 2}, true},
+		"one is down for both":           {routes{1, 2}, routes{1, 2}, false},
+		"and shares another's bit":       {routes{3, 2}, routes{3, 2}, false},
+		"only the target has it":         {routes{1, 0}, routes{1, 2}, false},
+	} {
+		source, target := withTwoServices(), withTwoServices()
+		for n, r := range map[*Node]routes{source: c.source, target: c.target} {
+			n.Step(0, Backends{Worker: 3, Checked: true, Reached: true, RoutesReached: r.reached, RoutesMissed: r.missed})
+		}
+		if why := target.unfit(Offer{Services: source.Services(), AllServices: true}); why.Given() != c.refuses || target.Fitness(source.Services()).Partial() != c.refuses {
+			t.Errorf("%s: it says %q", name, why.Text)
+		}
+		if why := target.unfit(Offer{Services: source.Services()}); why.Given() {
+			t.Errorf("%s: to a host that is going down it says %q", name, why.Text)
+		}
+	}
+}

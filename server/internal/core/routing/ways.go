@@ -6,55 +6,62 @@ import (
 	"slices"
 )
 
-// A Way is how a probe for an address leaves a front: by one of its BGP routers or, if that is zero, by its own routes.
+// A Way is how a packet for an address comes from a router or, if that is zero, by way of the front's own routes.
 type Way struct{ Router, To netip.Addr }
 
 // A Survey is what a leaving front knows of the routes that it is about to withdraw.
 type Survey struct {
-	Routers []netip.Addr // with which it has a session
-	Addrs   []netip.Addr // one for each route
-	Shared  []netip.Addr // the routers of the fronts that stay
-	Sent    map[Way]bool // its probes, and whether one of those fronts has had each
-	Patient bool         // every other front has listened, several times
+	Addrs        []netip.Addr // one for each route
+	Sessions     []netip.Addr // its BGP peers
+	RouteServers []netip.Addr // those that, by the operator's word, forward nothing
+	Used         []Way        // by which it has been handed packets
+	Heard        map[Way]bool // by which a front that stays has since had a probe, or a client's packet
 }
 
-// Proven reports whether every probe has been heard, so that no further answer could raise a doubt.
-func (s Survey) Proven() bool {
-	sent, heard := s.count(func(Way) bool { return true })
-	return heard == sent && s.Doubt() == ""
+// Unproven returns the ways that may lead to this front alone.
+func (s Survey) Unproven() (ways []Way) {
+	for _, router := range s.Sessions {
+		if slices.Contains(s.RouteServers, router) {
+			router = netip.Addr{}
+		}
+		for _, addr := range s.Addrs {
+			ways = append(ways, Way{router, addr})
+		}
+	}
+	var unproven []Way
+	for _, way := range append(ways, s.Used...) {
+		if !s.Heard[way] && !slices.Contains(unproven, way) {
+			unproven = append(unproven, way)
+		}
+	}
+	return unproven
 }
 
-// Doubt names a route that may be the only one, or returns "". Silence proves nothing, so each address needs a probe that
-// has reached another front, and so does each router. One that passes none, as a route server does, needs a session with another.
-// In a network that passes no probe at all, that leaves the sessions, and the clients' own packets: see [Needed].
+// Doubt names a route that may be the only one, or returns "". Silence proves nothing: every router
+// that may send here must be seen to deliver to another front, for each address.
 func (s Survey) Doubt() string {
-	if len(s.Routers) == 0 {
+	unproven := s.Unproven()
+	if len(unproven) == 0 {
 		return ""
 	}
-	_, passed := s.count(func(Way) bool { return true })
-	for _, addr := range s.Addrs {
-		if sent, heard := s.count(func(w Way) bool { return w.To == addr }); sent > 0 && heard == 0 && (passed > 0 || !s.Patient) {
-			return fmt.Sprintf("none of its probes for %v reaches another front; check that the routers have another route there, and let a front send UDP to its port 9", addr)
-		}
+	way := unproven[0]
+	switch {
+	case !way.Router.IsValid() || !s.heard(func(w Way) bool { return w.To == way.To }):
+		return fmt.Sprintf("none of its probes for %v reaches another front; check that the routers have another route there, and let a front send UDP to its port 9", way.To)
+	case s.heard(func(w Way) bool { return w.Router == way.Router }):
+		return fmt.Sprintf("the router %v passes only some of its probes to another front; check that it has another route to %v", way.Router, way.To)
+	case slices.Contains(s.Used, way):
+		return fmt.Sprintf("the router %v has sent it packets for %v, and passes no probe to another front; give it another route there, and let a front send UDP to its port 9", way.Router, way.To)
 	}
-	for _, router := range s.Routers {
-		sent, heard := s.count(func(w Way) bool { return w.Router == router })
-		if heard == 0 && !slices.Contains(s.Shared, router) {
-			return fmt.Sprintf("the router %v has no session with another front, and passes no probe to one; give it another route to the VIPs", router)
-		} else if heard > 0 && heard < sent {
-			return fmt.Sprintf("the router %v passes only some of its probes to another front; check that it has another route to every VIP and egress address", router)
-		}
-	}
-	return ""
+	return fmt.Sprintf("the router %v passes no probe to another front, so it drops them, ignores that route or has no session with another front; "+
+		"if it forwards no packets at all, name it in this front's --route-servers", way.Router)
 }
 
-func (s Survey) count(match func(Way) bool) (sent, heard int) {
-	for way, was := range s.Sent {
-		if match(way) {
-			if sent++; was {
-				heard++
-			}
+func (s Survey) heard(match func(Way) bool) bool {
+	for way, was := range s.Heard {
+		if was && match(way) {
+			return true
 		}
 	}
-	return sent, heard
+	return false
 }

@@ -7,36 +7,32 @@ import (
 )
 
 func TestAFrontWithdrawsOnlyTheRoutesThatAreSeenToHaveAnother(t *testing.T) {
-	a, b, own := netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2"), netip.Addr{}
+	a, b, static, own := netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("10.0.0.3"), netip.Addr{}
 	v4, v6 := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
+	both, all := []netip.Addr{a, b}, []Way{{a, v4}, {a, v6}, {b, v4}, {b, v6}}
 	for name, c := range map[string]struct {
-		shared []netip.Addr
-		heard  []Way
-		doubt  string
+		servers     []netip.Addr
+		used, heard []Way
+		doubt       string
 	}{
-		"each has its own routers":  {nil, []Way{{a, v4}, {a, v6}, {b, v4}, {b, v6}}, ""},
-		"they are route servers":    {[]netip.Addr{a, b}, []Way{{own, v4}, {own, v6}}, ""},
-		"one knows only this front": {[]netip.Addr{a}, []Way{{a, v4}, {a, v6}}, "10.0.0.2 has no session"},
-		"one lacks a route":         {[]netip.Addr{a, b}, []Way{{a, v4}, {a, v6}, {b, v4}}, "10.0.0.2 passes only some"},
-		"an address's are dropped":  {[]netip.Addr{a, b}, []Way{{a, v4}, {b, v4}}, "2001:db8::1"},
-		"all are dropped":           {[]netip.Addr{a, b}, nil, ""},
-		"and one router is its own": {[]netip.Addr{a}, nil, "10.0.0.2 has no session"},
+		"each passes them all":           {nil, nil, all, ""},
+		"they are route servers":         {both, nil, []Way{{own, v4}, {own, v6}}, ""},
+		"they only look like those":      {nil, nil, []Way{{own, v4}, {own, v6}}, "10.0.0.1 passes no probe"},
+		"a route server forwards":        {both, []Way{{b, v4}}, []Way{{own, v4}, {own, v6}}, "10.0.0.2 has sent it packets"},
+		"nothing passes route servers":   {both, nil, nil, "192.0.2.1"},
+		"one knows only this front":      {nil, nil, []Way{{a, v4}, {a, v6}}, "10.0.0.2 passes no probe"},
+		"one lacks a route":              {nil, nil, []Way{{a, v4}, {a, v6}, {b, v4}}, "10.0.0.2 passes only some"},
+		"an address's are dropped":       {nil, nil, []Way{{a, v4}, {b, v4}}, "2001:db8::1"},
+		"all are dropped":                {nil, nil, nil, "192.0.2.1"},
+		"one has a static route":         {nil, []Way{{static, v6}}, all, "10.0.0.3 has sent it packets for 2001:db8::1"},
+		"and another for what it passes": {nil, []Way{{static, v6}}, append([]Way{{static, v6}}, all...), ""},
 	} {
-		s := Survey{Routers: []netip.Addr{a, b}, Addrs: []netip.Addr{v4, v6}, Shared: c.shared, Sent: map[Way]bool{}, Patient: true}
-		for _, router := range []netip.Addr{a, b, own} {
-			s.Sent[Way{router, v4}], s.Sent[Way{router, v6}] = false, false
-		}
+		s := Survey{Addrs: []netip.Addr{v4, v6}, Sessions: both, RouteServers: c.servers, Used: c.used, Heard: map[Way]bool{}}
 		for _, way := range c.heard {
-			s.Sent[way] = true
+			s.Heard[way] = true
 		}
 		if got := s.Doubt(); !strings.Contains(got, c.doubt) || (got == "") != (c.doubt == "") {
 			t.Errorf("%s: %q", name, got)
-		}
-		if s.Proven() {
-			t.Errorf("%s: it is proven, though a probe is unheard", name)
-		}
-		if s.Patient = false; c.heard == nil && !strings.Contains(s.Doubt(), "192.0.2.1") {
-			t.Errorf("%s: a front that has not answered may have had them, yet: %q", name, s.Doubt())
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package steering
 
-// Keys sign the signals between kernels. A node signs with Send, and believes either. A key of zero stands for the layout's hash key.
+// Keys sign the signals between kernels, and seal the tunnel. A node signs with Send, and believes either. A fleet of 0.2.0 has
+// keys of zero, which stand for the layout's hash key and a tunnel that is not sealed. So its first change is also one of format.
 //
 // A change takes three steps, and nodes that are one step apart understand each other:
 //
@@ -10,6 +11,9 @@ type Keys struct {
 	Send, Other [16]byte
 	Sent        bool `json:",omitempty"` // Other is the old key, and not the new one
 }
+
+// FirstKeys are a new fleet's.
+func (l Layout) FirstKeys() Keys { return Keys{Serial: 1, Send: l.HashKey, Other: l.HashKey} }
 
 // Settled reports whether no change is under way.
 func (k Keys) Settled() bool { return k.Send == k.Other }

@@ -34,7 +34,7 @@ const WireWithRelief = 4
 const Maps = 2
 
 // release is the latest in CHANGELOG.md. A package's build has the linker set it to the package's version.
-var release = "0.2.0"
+var release = "0.3.0"
 
 // Build names this build: its release, and then its commit if Go recorded one.
 func Build() string {

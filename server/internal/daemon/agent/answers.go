@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -38,20 +40,26 @@ func (l *loop) hearAnswers(as answers) {
 // takeLoan reports whether the loan was still wanted.
 func (l *loop) takeLoan(w *worker, loan handoff.Loan, a *answer) bool {
 	sock := l.borrowed[keyOf(loan)]
-	if sock == nil || sock.lender != w.id || sock.fd != workerlink.NoFD {
+	if sock == nil || sock.lender != w.id || sock.kept || sock.fd != workerlink.NoFD {
 		l.ops.letGo(a.lent) // too late, and its verdict has been sent
 		return false
 	}
-	if a.lent.fd == workerlink.NoFD {
+	if a.lent.fd == workerlink.NoFD && !a.lent.kept {
 		return true
 	}
 	asked, group := sock.group(), a.lent.group()
-	if err := compareGroups(asked, group); err != nil {
+	err := compareGroups(asked, group)
+	if a.lent.kept && !sock.mayKeep {
+		err = errors.New("its worker has kept the descriptor, which is needed")
+	}
+	if err != nil {
 		a.declined = socketTrouble(err)
 		l.ops.letGo(a.lent)
 		return true
 	}
+	sock.size = a.size
 	for i, m := range asked {
+		m.kept, m.keepAlive = group[i].kept, group[i].keepAlive
 		m.fd, m.user, m.owner, m.cargo = group[i].fd, w.uid, a.owner, group[i].cargo
 		// With a backlog its SO_LINGER is its worker's, and must be there even if the next dies before it can set that.
 		if m.cargo.GetUntouched() && len(m.cargo.GetUnflushed()) == 0 && !l.layout.IsLeg(m.flow) {

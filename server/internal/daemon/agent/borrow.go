@@ -35,19 +35,40 @@ func (s *reader) borrowGroup(w *worker, lent *socket) answer {
 	return a
 }
 
+// noteInPlace is borrowGroup for one that has no descriptors. Its dump checks all but the cargo.
+func (w *worker) noteInPlace(lent *socket) answer {
+	a := answer{socket: lent.id, lent: lent, owner: owner{w.user, w.uid}}
+	for m := range lent.members {
+		size, err := cargoSize(m.cargo)
+		if err != nil {
+			return answer{socket: lent.id, declined: socketTrouble(err)}
+		}
+		a.size += size
+	}
+	return a
+}
+
+func cargoSize(cargo *workerlink.Cargo) (size int, err error) {
+	if size = proto.Size(cargo); size > workerlink.MaxMessage-maxTicket {
+		err = errors.New("its cargo is too big to pass on")
+	}
+	return size, err
+}
+
 // borrow checks one socket that w has lent, finds its flow and its size, and suspends its timeouts.
 func (s *reader) borrow(w *worker, m *socket) (size int, err error) {
 	identity, err := s.identify(m.fd, m.cargo)
 	if err = cmp.Or(s.ops.fds.CheckNamespace(m.fd), err); err == nil {
 		err = s.guardBinds(w, m.fd)
 	}
-	switch size = proto.Size(m.cargo); {
+	size, tooBig := cargoSize(m.cargo)
+	switch {
 	case err != nil:
 		return 0, err
 	case identity.Cookie != cookieOf(m.id):
 		return 0, errAnotherSocket
-	case size > workerlink.MaxMessage-maxTicket:
-		return 0, errors.New("its cargo is too big to pass on")
+	case tooBig != nil:
+		return 0, tooBig
 	}
 	m.flow = steering.NewFlow(identity.Remote, identity.Local)
 	return size + identity.Queued, s.ops.repair.Suspend(m.fd)

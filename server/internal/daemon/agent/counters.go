@@ -14,6 +14,8 @@ const (
 	handoffsRefused
 	handoffsAborted
 	connectionsMoved
+	connectionsInPlace
+	socketsDestroyedInPlace
 	connectionsStayed
 	connectionsBalanced
 	connectionsAbandoned
@@ -29,21 +31,23 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	handoffsCommitted:    "handoffs_committed",
-	handoffsRefused:      "handoffs_refused",
-	handoffsAborted:      "handoffs_aborted",
-	connectionsMoved:     "connections_moved",
-	connectionsStayed:    "connections_stayed",
-	connectionsBalanced:  "connections_balanced",
-	connectionsAbandoned: "connections_abandoned",
-	offersDeclined:       "offers_declined",
-	arrivalsDeclined:     "arrivals_declined",
-	refusedMessages:      "refused_messages",
-	refusedLinks:         "refused_links",
-	dropSendQueueFull:    "drop_send_queue_full",
-	dropUndelivered:      "drop_undelivered",
-	dropLinks:            "drop_links",
-	dropUnwoken:          "drop_unwoken",
+	handoffsCommitted:       "handoffs_committed",
+	handoffsRefused:         "handoffs_refused",
+	handoffsAborted:         "handoffs_aborted",
+	connectionsMoved:        "connections_moved",
+	connectionsInPlace:      "connections_read_in_place",
+	socketsDestroyedInPlace: "sockets_not_unplugged",
+	connectionsStayed:       "connections_stayed",
+	connectionsBalanced:     "connections_balanced",
+	connectionsAbandoned:    "connections_abandoned",
+	offersDeclined:          "offers_declined",
+	arrivalsDeclined:        "arrivals_declined",
+	refusedMessages:         "refused_messages",
+	refusedLinks:            "refused_links",
+	dropSendQueueFull:       "drop_send_queue_full",
+	dropUndelivered:         "drop_undelivered",
+	dropLinks:               "drop_links",
+	dropUnwoken:             "drop_unwoken",
 }
 
 var outcomeCounters = map[handoff.Outcome]counter{
@@ -63,10 +67,11 @@ func (c *counters) countDecided(d handoff.Decided) {
 }
 
 // report adds the agent's counters, and the ledger's, to the gate's.
-func (c *counters) report(all map[string]uint64, dropped handoff.Dropped) {
+func (c *counters) report(all map[string]uint64, dropped handoff.Dropped, born uint64) {
 	for which, name := range counterNames {
 		all[name] = c[which].Load()
 	}
+	all["connections_born"] = born
 	all["drop_handshake_notes"] = dropped.Handshakes
 	all["drop_slow_handshakes"] = dropped.SlowHandshakes
 	all["drop_cookies"] = dropped.Cookies

@@ -17,7 +17,7 @@ func TestNoTwoCountersDifferOnlyInWordOrder(t *testing.T) {
 		t.Fatalf("the datapath has the counters %q: %v", ofTheDatapath, err)
 	}
 	ours := map[string]uint64{}
-	new(counters).report(ours, handoff.Dropped{})
+	new(counters).report(ours, handoff.Dropped{}, 0)
 	for _, name := range ofTheDatapath {
 		if _, clash := ours[name]; clash {
 			t.Errorf("the agent's %s hides the datapath's", name)

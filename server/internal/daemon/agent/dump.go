@@ -23,10 +23,10 @@ var errLocked = reason.Socket.Because("it could not be dumped in time: its worke
 
 func (l *loop) dump(a handoff.Dump) {
 	fenced := now() // by the action before this one
-	sockets := make([]*socket, len(a.Loans))
+	sockets, workers := make([]*socket, len(a.Loans)), make([]*worker, len(a.Loans))
 	for i, loan := range a.Loans {
-		sockets[i] = l.borrowed[keyOf(loan)]
-		for _, s := range sockets[i].group() {
+		sockets[i], workers[i] = l.borrowed[keyOf(loan)], l.workers[loan.Worker]
+		for s := range sockets[i].members {
 			s.fenced, s.since = true, fenced
 		}
 	}
@@ -35,11 +35,17 @@ func (l *loop) dump(a handoff.Dump) {
 		patience = loneDumpPatience
 	}
 	l.background.Go(func() {
-		queued, waited := l.ops.awaitDeparture(sockets, a.Wait())
-		d, urgentByte := newDumping(sockets), l.ops.windows.UrgentByte
+		unlent := l.ops.readInPlace(a.Handoff, sockets, workers, lendPatience+l.leeway)
+		queued := l.ops.awaitDeparture(sockets, a.Wait())
+		waited := now() - fenced
+		d, quiet, urgentByte := newDumping(sockets), l.ops.newQuietDump(sockets), l.ops.windows.UrgentByte
 		dump := func(i int) handoff.Result {
-			if queued[i] {
+			if why := unlent[i]; why.Given() {
+				return handoff.Result{Failed: why}
+			} else if queued[i] {
 				return handoff.Result{Failed: errQueued}
+			} else if sockets[i].inPlace() {
+				return quiet.dump(sockets[i], fenced)
 			}
 			return l.ops.dump(sockets[i], repair.DumpOptions{
 				Fenced: now() - fenced, Insist: a.Insist, OrEnded: slices.Contains(a.Ended, a.Loans[i].Socket), UrgentByte: urgentByte,
@@ -85,9 +91,14 @@ func newDumping(sockets []*socket) *dumping {
 }
 
 func (d *dumping) run(p *pool, dump func(i int) handoff.Result) {
-	order, users := make([]int, len(d.sockets)), make([]uint32, len(d.sockets))
+	order, users := make([]int, 0, len(d.sockets)), make([]uint32, len(d.sockets))
 	for i, s := range d.sockets {
-		order[i], users[i] = i, s.user
+		if users[i] = s.user; s.inPlace() { // which nobody can hold up, and which all share one buffer
+			d.one(i, dump)
+			progress[handoff.Dump](i+1, len(d.sockets))
+		} else {
+			order = append(order, i)
+		}
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(users[a], users[b]) })
 	forEach[handoff.Dump](p, len(order), socketsPerRun, func(at int) uint32 { return users[order[at]] }, func(at int) { d.one(order[at], dump) })

@@ -13,7 +13,7 @@ import (
 
 // A frontBarrier finds out when no front will send this gateway another client's packet.
 type frontBarrier struct {
-	store    *store.Store
+	store    store.Ordinary
 	ping     func(context.Context, []netip.Addr) ([]netip.Addr, error)
 	counters func() (map[string]uint64, error)
 }

@@ -32,6 +32,9 @@ func parseBackend(text string) (netip.AddrPort, error) {
 // lent returns the group that w has sent as e.
 func (w *worker) lent(e *workerlink.Entry) *socket {
 	s := &socket{id: socketID(w.port, e.Socket), fd: e.FD, user: w.uid, cargo: e.Cargo, ticket: e.Ticket}
+	if e.InPlace {
+		s.fd, s.kept, s.keepAlive = workerlink.NoFD, true, e.KeepAlive
+	}
 	for i := range e.Legs {
 		s.legs = append(s.legs, w.lent(&e.Legs[i]))
 	}
@@ -63,7 +66,7 @@ func compareGroups(asked, lent []*socket) error {
 	switch {
 	case len(lent) < len(asked): // its Closed is on its way
 		return reason.Closed.Because("a connection to a backend was closed")
-	case !slices.EqualFunc(asked, lent, func(a, b *socket) bool { return a.id == b.id && a.flow == b.flow }):
+	case !slices.EqualFunc(asked, lent, func(a, b *socket) bool { return a.id == b.id && (a.flow == b.flow || b.kept) }):
 		return errAnotherSocket
 	}
 	return nil

@@ -2,7 +2,10 @@
 
 package agent
 
-import "github.com/tidewater/relay/server/internal/core/handoff"
+import (
+	"github.com/tidewater/relay/internal/workerlink"
+	"github.com/tidewater/relay/server/internal/core/handoff"
+)
 
 // These are where a binary built for tests goes wrong on purpose. See hooks_sabotage.go.
 
@@ -15,3 +18,8 @@ func (l *loop) act(action handoff.Action) error { return l.perform(action) }
 func progress[A handoff.Action](done, of int) {}
 
 func corkedProgress[A handoff.Action](corked []settlement, done, of int) {}
+
+// inParts sends a request.
+func inParts(_ workerlink.Step, sockets []handoff.SocketID, send func([]handoff.SocketID)) {
+	send(sockets)
+}

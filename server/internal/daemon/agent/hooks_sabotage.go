@@ -5,6 +5,7 @@ package agent
 import (
 	"time"
 
+	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 )
@@ -89,4 +90,21 @@ func corkedProgress[A handoff.Action](corked []settlement, done, of int) {
 		time.Sleep(15 * time.Millisecond)
 	}
 	progress[A](done, of)
+}
+
+// inParts lets an agent die amid a release in place, or when it has just asked for descriptors.
+func inParts(step workerlink.Step, sockets []handoff.SocketID, send func([]handoff.SocketID)) {
+	amid := sabotage.StepOf(handoff.Release{}).Amid()
+	if step == workerlink.StepLend {
+		amid = sabotage.StepOf(handoff.Dump{}).Amid()
+	}
+	if half := (len(sockets) + 1) / 2; saboteur.Awaits(amid) {
+		send(sockets[:half])
+		time.Sleep(15 * time.Millisecond)
+		saboteur.Pass(amid)
+		sockets = sockets[half:]
+	}
+	if len(sockets) > 0 {
+		send(sockets)
+	}
 }

@@ -55,10 +55,14 @@ func (s *server) Where(_ context.Context, r *wire.WhereRequest) (*wire.FlowState
 	if a == nil {
 		return nil, status.Error(codes.Unavailable, "the agent is stopping")
 	}
+	var backends []string
+	for _, backend := range a.Backends {
+		backends = append(backends, backend.String())
+	}
 	return &wire.FlowState{
 		OwnsBucket: a.OwnsBucket, Epoch: uint32(a.Epoch), Moving: a.Moving, ForwardsTo: a.ForwardsTo.AsSlice(),
 		Socket: a.socket.String(), WorkerPid: uint32(a.Process), StaysBecause: wire.EncodeReason(a.StaysBecause),
-		Exists: a.socket != sockdiag.None && a.socket != sockdiag.TimeWait,
+		Exists: a.socket != sockdiag.None && a.socket != sockdiag.TimeWait, Backends: backends,
 	}, wire.EncodeFailure(a.err)
 }
 

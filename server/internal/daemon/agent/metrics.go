@@ -81,7 +81,7 @@ func (s *server) sample(out *monitor.Sample) {
 	out.Gauge(remainingMetric, float64(remaining))
 
 	events := map[string]uint64{}
-	s.counters.report(events, st.Dropped)
+	s.counters.report(events, st.Dropped, s.born())
 	out.Counters(eventsMetric, events)
 	if packets, err := s.gate.Counters(); err == nil {
 		out.Counters(monitor.Packets, packets)

@@ -22,7 +22,7 @@ func (l busyLink) CloneQueued(steering.Flow) bool { return l.cloned }
 func TestAForgedSegmentInTheQueueHoldsBackEverySocket(t *testing.T) {
 	sockets := []*socket{{fd: 1}, {fd: 2, legs: []*socket{{fd: 3}}}}
 	for link, want := range map[busyLink][]bool{{}: {false, false}, {fd: 3}: {false, true}, {forged: true}: {true, true}, {cloned: true}: {true, true}} {
-		if queued, _ := (socketOps{repair: link, windows: link}).awaitDeparture(sockets, 0); !slices.Equal(queued, want) {
+		if queued := (socketOps{repair: link, windows: link}).awaitDeparture(sockets, 0); !slices.Equal(queued, want) {
 			t.Errorf("with %+v, queued is %v, not %v", link, queued, want)
 		}
 	}

@@ -31,7 +31,7 @@ type server struct {
 	boot      string
 	layout    steering.Layout
 	gate      host.Gate
-	store     *store.Store
+	store     store.Ordinary
 	drainer   *drain.Drainer
 	mail      mailbox
 	neighbour *balancer.NeighbourCheck
@@ -39,6 +39,7 @@ type server struct {
 	members   *member.Membership
 	memory    *member.Memory
 	counters  *counters
+	born      func() uint64
 	log       *slog.Logger
 }
 
@@ -62,7 +63,7 @@ func (s *server) Status(context.Context, *wire.Empty) (*wire.GatewayStatus, erro
 		return nil, err
 	}
 	st := call(s.mail, (*loop).status)
-	s.counters.report(counters, st.Dropped)
+	s.counters.report(counters, st.Dropped, s.born())
 	return &wire.GatewayStatus{
 		Mode: string(s.members.Mode()), Peer: wire.EncodePeer(s.self), Closed: wire.EncodeReason(st.Closed),
 		Connections: uint32(st.Connections), Buckets: uint32(st.Buckets), Stragglers: uint32(st.Stragglers),

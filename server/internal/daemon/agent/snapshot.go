@@ -22,10 +22,15 @@ func (o socketOps) dump(first *socket, options repair.DumpOptions) (r handoff.Re
 		if g.sockets = append(g.sockets, frozenSocket{state, s.cargo}); state.TimeWait {
 			r.TimeWaits = append(r.TimeWaits, s.flow)
 		}
-		size += usualSnapshot + state.Queued() + len(s.cargo.GetState()) + len(s.cargo.GetUnread()) + len(s.cargo.GetUnflushed())
+		size += s.usualSize() + state.Queued()
 	}
 	r.Snapshot = o.encode(g, size)
 	return r
+}
+
+// usualSize is room for its part of a frozen group, without its queues.
+func (s *socket) usualSize() int {
+	return usualSnapshot + len(s.cargo.GetState()) + len(s.cargo.GetUnread()) + len(s.cargo.GetUnflushed())
 }
 
 // encode is given a guess at the size.
@@ -101,7 +106,7 @@ func (o socketOps) restoreOne(s *socket, port uint16, age time.Duration) error {
 	if err != nil {
 		return err
 	}
-	s.fd = fd
+	s.fd, s.resting = fd, s.dormant.Resting()
 	if err := o.noteWindow(fd, s.dormant); err != nil {
 		return err
 	}

@@ -62,10 +62,10 @@ func (l *loop) take(v handoff.Verdict) settlement {
 }
 
 // settleAll ends loans. A socket that is running may be asked for again at
-// once, so its verdict has to be sent at once. Only frozen ones take time.
-func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settle func(settlement)) {
+// once, so its verdict has to be sent at once. Only frozen ones take time, and finish, if there is one.
+func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, finish func(), settle func(settlement)) {
 	frozen := slices.ContainsFunc(all, func(s settlement) bool { return !s.suspended && s.socket.stopped() })
-	if !frozen {
+	if !frozen && finish == nil {
 		for i, s := range all {
 			settle(s)
 			progress[A](i+1, len(all))
@@ -100,6 +100,9 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, settl
 			if unfinished != nil && !l.leaveOverdue(id, all, settled) {
 				<-unfinished
 			}
+			if finish != nil {
+				finish()
+			}
 			l.mail.post(handoff.Settled{Handoff: id})
 		})
 	})
@@ -116,7 +119,7 @@ func (l *loop) resume(a handoff.Resume) (err error) {
 			err = cmp.Or(err, l.ops.fds.NoteLeftBehind(a.Handoff, cookieOf(id)))
 		}
 	}
-	settleAll[handoff.Resume](l, a.Handoff, all, func(s settlement) {
+	settleAll[handoff.Resume](l, a.Handoff, all, nil, func(s settlement) {
 		switch {
 		case s.suspended && s.socket.any(func(m *socket) bool { return m.disconnected || l.ops.fds.GivenUp(m.fd, s.Handoff) }):
 			// One is enough, for an agent may have died between two of them.
@@ -151,6 +154,9 @@ const firstWakePause, longestWakePause = 10 * time.Millisecond, 2 * time.Second
 func (l *loop) wakeAndResume(s settlement) {
 	s.socket.dumping.Lock()
 	defer s.socket.dumping.Unlock()
+	if s.socket.inPlace() {
+		l.ops.thawInPlace(s.Handoff, s.socket)
+	}
 	for _, m := range s.socket.group()[s.woken:] {
 		if err := l.ops.wake(m); errors.Is(err, errReshaped) || err != nil && m.dormant != nil && m.dormant.Ended {
 			l.counters.add(dropUnwoken, 1)
@@ -201,12 +207,20 @@ func (l *loop) resumeOnceAnswered(s settlement, until time.Duration) {
 }
 
 func (l *loop) release(a handoff.Release) {
-	all := make([]settlement, len(a.Loans))
+	all, lent := make([]settlement, len(a.Loans)), 0
 	for i, loan := range a.Loans {
-		all[i] = l.take(handoff.Verdict{Loan: loan})
-		all[i].discard = a.Discard && all[i].socket != nil
+		s := l.take(handoff.Verdict{Loan: loan})
+		s.discard = a.Discard && s.socket != nil
+		if all[i] = s; !s.discard || !s.socket.inPlace() {
+			all[i], all[lent] = all[lent], s
+			lent++
+		}
 	}
-	settleAll[handoff.Release](l, a.Handoff, all, func(s settlement) {
+	var finish func()
+	if lent < len(all) {
+		finish = l.releaseInPlace(a.Handoff, all[lent:])
+	}
+	settleAll[handoff.Release](l, a.Handoff, all[:lent], finish, func(s settlement) {
 		if s.discard { // which was frozen, so this is not the loop
 			l.discard(s.Handoff, s.socket.group()...)
 			l.closeSettled(s)

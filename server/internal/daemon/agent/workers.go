@@ -64,6 +64,7 @@ func (s *workerServer) serve(ctx context.Context, w *worker, share *share) {
 	defer w.link.Close()
 	defer context.AfterFunc(ctx, func() { w.link.Close() })()
 
+	w.pending = new(pending)
 	loss := refusedLinks
 	var joined handoff.Joined
 	m, fd, err := firstMessage(w.link)
@@ -91,6 +92,7 @@ func (s *workerServer) serve(ctx context.Context, w *worker, share *share) {
 	for err == nil {
 		err = r.hearAll(w)
 	}
+	w.pending.end()
 	_ = r.tab.Set(0, 0)
 	share.unmovable.Add(-int64(len(r.unmovable)))
 	if s.mail.ctx.Err() == nil && !errors.Is(err, io.EOF) {

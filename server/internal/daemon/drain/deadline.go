@@ -11,14 +11,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/reason"
 )
 
-const (
-	// Hosts are often warned together, each by a command of its own. A drain that has time to
-	// spare waits until none has begun for warningGap, so as to send nothing to one of the others.
-	warningGap, longestWarning = 500 * time.Millisecond, 2 * time.Second
-	// warningShare of its time is the most that it spends on that.
-	warningShare = 0.14
-)
-
 // giveDeadline has a drain with no limit begin again with r's. Whoever is watching it goes on watching.
 func (op *Operation) giveDeadline(r Request) {
 	op.mu.Lock()
@@ -118,17 +110,4 @@ func (op *Operation) timeLeft() time.Duration {
 		return stallTimeout - op.watch.stuck()
 	}
 	return op.limit() - time.Since(op.begun)
-}
-
-func (op *Operation) awaitOthersWarned(ctx context.Context, work int) {
-	if op.before.Connections == 0 || op.isShortOfTime(work) {
-		return
-	}
-	ctx, cancel := context.WithDeadline(ctx, op.begun.Add(op.atMost(longestWarning, warningShare)))
-	defer cancel()
-	for before, latest := 0, time.Now(); ctx.Err() == nil && !op.rushed.Load() && time.Since(latest) < warningGap; sleep(ctx, warningGap/10) {
-		if sources := len(op.sources(op.gateway.Known())); sources > before {
-			before, latest = sources, time.Now()
-		}
-	}
 }

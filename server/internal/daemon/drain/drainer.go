@@ -39,6 +39,7 @@ type Gateway interface {
 	// GiveUpUnclosed empties State.Unclosed, and returns how many sockets that had.
 	GiveUpUnclosed() int
 	// Intend replaces the planned moves. They are stored once State says so.
+	// It also has the gateway read [Drainer.Terms] again, so that the last call of a drain ends those.
 	Intend(handoff.Intend)
 	// Handoff runs one handoff as far as its decision.
 	Handoff(buckets []steering.Bucket, patience int) handoff.Decided
@@ -186,7 +187,7 @@ func (d *Drainer) State() State { return d.gateway.State() }
 // Terms returns the part of the gateway's Admission that the drain under way sets, if there is one. It never waits.
 func (d *Drainer) Terms() handoff.Admission {
 	op := d.lastDrain.Load()
-	if op == nil || op.finished() {
+	if op == nil || op.over.Load() {
 		return handoff.Admission{}
 	}
 	outOfTime := op.outOfTime.Load() // first, since it is set last

@@ -75,3 +75,27 @@ func TestAHandshakeThatNeverEndsFailsADrainThatHasNoLimit(t *testing.T) {
 		}
 	})
 }
+
+// A heedfulGateway has the terms that it last read.
+type heedfulGateway struct {
+	*pinnedGateway
+	drainer *Drainer
+	terms   handoff.Admission
+}
+
+func (g *heedfulGateway) Announce()             { g.terms = g.drainer.Terms() }
+func (g *heedfulGateway) Intend(handoff.Intend) { g.terms = g.drainer.Terms() }
+
+func TestADrainsTermsEndBeforeItReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &heedfulGateway{pinnedGateway: stuckWith(1, 443, handoff.Obstacle{Why: handoff.Unfinished}, time.Hour)}
+		g.drainer = New(t.Context(), g, slog.New(slog.DiscardHandler))
+		op, _ := g.drainer.Drain(t.Context(), Request{Within: time.Minute})
+		if time.Sleep(time.Minute - time.Second); !g.drainer.Terms().OutOfTime {
+			t.Error("it had not run out of time")
+		}
+		if err := op.Err(); err == nil || g.terms != (handoff.Admission{}) {
+			t.Errorf("it ended with %v, and left the terms %+v", err, g.terms)
+		}
+	})
+}

@@ -55,26 +55,32 @@ type Operation struct {
 	evicting  atomic.Bool // some request lets it evict
 	limited   atomic.Bool // some request lets it give up handshakes
 	outOfTime atomic.Bool // and it can wait for them no longer
+	over      atomic.Bool // its terms hold no longer, though it may have yet to report
 	evicted   atomic.Int64
 	bursting  atomic.Bool
 	record    placement.Record // only its own goroutine writes this, and never during a probe
 
 	unconfirmed atomic.Int64
 
-	watch       *watchdog         // only its own goroutine writes this
-	emptied     time.Time         // when its last bucket left, if it has; only its own goroutine uses this
-	foundNone   bool              // at its last look for targets; only its own goroutine uses this
-	was         fleet.Mode        // as a drain began; likewise
-	credit      credit            // likewise
-	silence     silence           // likewise
-	sent        []steering.Bucket // those that it has committed; only its own goroutine uses this
-	filled      []netip.Addr      // the gateways that it has given buckets; likewise
-	cutOff      error             // one of them has ended connections; likewise
-	cutters     []steering.Peer   // those that have; likewise
-	sentConns   int               // in those
-	owesEarlier bool              // it is to move what earlier moves left behind, too
-	leftBehind  atomic.Int64      // their connections that are still here, once all have gone
-	handshakes  atomic.Int64      // likewise
+	watch       *watchdog          // only its own goroutine writes this
+	emptied     time.Time          // when its last bucket left, if it has; only its own goroutine uses this
+	surveyed    *survey            // ahead of its first round
+	proven      []placement.Target // by its last round, and so the candidates for the next
+	tooLarge    bool               // its last round moved nobody, for lack of room
+	asked       int                // at its last look for targets
+	heldBack    int                // rounds
+	foundNone   bool               // at its last look for targets; only its own goroutine uses this
+	was         fleet.Mode         // as a drain began; likewise
+	credit      credit             // likewise
+	silence     silence            // likewise
+	sent        []steering.Bucket  // those that it has committed; only its own goroutine uses this
+	filled      []netip.Addr       // the gateways that it has given buckets; likewise
+	cutOff      error              // one of them has ended connections; likewise
+	cutters     []steering.Peer    // those that have; likewise
+	sentConns   int                // in those
+	owesEarlier bool               // it is to move what earlier moves left behind, too
+	leftBehind  atomic.Int64       // their connections that are still here, once all have gone
+	handshakes  atomic.Int64       // likewise
 
 	partial  map[steering.Peer]reason.Reason // what the targets of this round lack; only its own goroutine uses this
 	unserved []reason.Reason                 // what those lacked that have taken buckets; likewise
@@ -138,6 +144,7 @@ func (op *Operation) start(d *Drainer) {
 	go func() {
 		defer cancel(nil)
 		err := op.run(ctx)
+		op.over.Store(true)
 		if d.ctx.Err() != nil {
 			err = ErrStopping // what a stopping agent says proves nothing
 		}

@@ -53,6 +53,7 @@ func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 		return nil, err
 	}
 	best, rest := op.record.Choose(found.targets)
+	op.asked = len(found.candidates)
 	op.foundNone, op.partial = len(best) == 0, map[steering.Peer]reason.Reason{}
 	for _, t := range best {
 		if t.Partial() {
@@ -75,7 +76,10 @@ type survey struct {
 }
 
 func (op *Operation) survey(ctx context.Context) (s survey, err error) {
-	if op.deadline > 0 && !op.foundNone {
+	if ahead := op.surveyed; ahead != nil {
+		op.surveyed = nil
+		return *ahead, nil
+	} else if op.deadline > 0 && !op.foundNone {
 		return op.ask(ctx, op.gateway.Known()), nil
 	}
 	var others []fleet.Gateway
@@ -97,13 +101,42 @@ func (op *Operation) survey(ctx context.Context) (s survey, err error) {
 
 func (op *Operation) ask(ctx context.Context, others []fleet.Gateway) (s survey) {
 	s.candidates, s.notServing = op.candidates(others)
+	if proven, enough := op.askProven(ctx, s); enough {
+		return proven
+	}
 	sharers := op.narrow(&s, others)
+	return op.askCandidates(ctx, s, sharers)
+}
+
+func (op *Operation) askCandidates(ctx context.Context, s survey, sharers map[netip.Addr]int) survey {
 	s.targets, s.unfit = op.probe(ctx, s.candidates)
 	for i, t := range s.targets {
 		s.targets[i].Sharers = sharers[t.Peer.Addr]
 	}
 	s.partial = op.dropPartial(&s)
 	return s
+}
+
+// askProven asks only the targets that the last round has proved, and reports whether most of them
+// are still well. They may have failed together since, so they get one short look.
+func (op *Operation) askProven(ctx context.Context, s survey) (_ survey, enough bool) {
+	sharers := map[netip.Addr]int{}
+	proven, kept := op.proven, []fleet.Gateway{}
+	op.proven = nil
+	for _, t := range proven {
+		if i := slices.IndexFunc(s.candidates, func(g fleet.Gateway) bool { return g.Peer == t.Peer }); i >= 0 {
+			kept, sharers[t.Peer.Addr] = append(kept, s.candidates[i]), t.Sharers
+		}
+	}
+	if len(proven) == 0 || len(kept) < len(proven) {
+		return s, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, longGrace)
+	defer cancel()
+	s.candidates = kept
+	s = op.askCandidates(ctx, s, sharers)
+	well := slices.DeleteFunc(slices.Clone(s.targets), func(t placement.Target) bool { return op.record.Rank(t) > 0 })
+	return s, 4*len(well) >= 3*len(proven)
 }
 
 // narrow leaves a few candidates, and says how many sources will use each. Drains share the fleet out

@@ -106,11 +106,7 @@ func (a *announcer) askNetwork() {
 // probed returns an address for each route that a front announces. A router may drop what is sent to a prefix's first.
 func probed(layout steering.Layout) (addrs []netip.Addr) {
 	for _, prefix := range layout.Prefixes() {
-		addr := prefix.Addr()
-		if prefix.Contains(addr.Next()) {
-			addr = addr.Next()
-		}
-		addrs = append(addrs, addr)
+		addrs = append(addrs, probedIn([]netip.Prefix{prefix}, prefix.Addr()))
 	}
 	return addrs
 }

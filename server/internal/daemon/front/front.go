@@ -49,6 +49,8 @@ type Config struct {
 	Ready    func() // called once the front steers by current claims, and the gates accept its packets
 	// Grace is how long an unheard gateway keeps its connections.
 	Grace time.Duration
+	// RouteServers are BGP peers that forward no packets, so a drain does not expect them to pass its probes.
+	RouteServers []netip.Addr
 	// Delay, if set, says how late to apply each update. The lab tests gates with it.
 	Delay func() time.Duration
 
@@ -200,6 +202,7 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	running.Go(func() { f.findRouter(ctx) })
 	running.Go(func() { f.watchMasters(ctx) })
 	running.Go(func() { f.awaitRelief(ctx) })
+	running.Go(func() { f.nameHops(ctx) })
 	running.Go(func() { f.contest(ctx, peerPinger) })
 	running.Go(func() { f.pingPeers(ctx, peerPinger) })
 	running.Go(func() { f.tendOrphans(ctx, peerPinger) })

@@ -18,7 +18,7 @@ func (f *front) awaitRelief(ctx context.Context) {
 	defer pool.Close()
 	a := f.announcer
 	var held []string
-	proven := &proof{heard: map[routing.Way]bool{}}
+	proven := newProof()
 	every(ctx, 2*reviewEvery, func() {
 		s := a.state()
 		if s.Announced != routing.Leaving {
@@ -26,14 +26,15 @@ func (f *front) awaitRelief(ctx context.Context) {
 		}
 		if s.Announced != routing.Leaving || s.Idle < routing.Quiet/2 {
 			a.needed.Store(new("it has yet to ask the other fronts"))
-			clear(proven.heard)
-			proven.tries, proven.whole = 0, 0
+			if proven.tries > 0 {
+				proven = newProof()
+			}
 			return
 		}
 		_, off := f.progress.get()
 		heard := slices.DeleteFunc(f.peers(), func(p fleet.Front) bool { return slices.Contains(off, p.Name) })
-		if len(held) == 0 && f.members().Versions.Wire >= version.WireWithRelief {
-			if why := f.doubtRoutes(ctx, pool, heard, proven); why != "" {
+		if f.members().Versions.Wire >= version.WireWithRelief {
+			if why := f.doubtRoutes(ctx, pool, heard, proven, len(held) > 0); why != "" {
 				a.needed.Store(&why)
 				return
 			}

@@ -41,7 +41,7 @@ func (f *front) serve(ctx context.Context, ln net.Listener) error {
 	s := wire.NewServer(f.Identity, f.Addr)
 	wire.RegisterFrontServer(s, server{announcer: f.announcer, members: f.members, hearing: f.hearing.Load, holds: f.holds})
 	wire.RegisterPlannerServer(s, f.planner)
-	wire.RegisterReliefServer(s, reliefServer{link: f.Link, announcer: f.announcer, sessions: &f.sessions})
+	wire.RegisterReliefServer(s, reliefServer{link: f.Link, announcer: f.announcer, lastHops: f.lastHops})
 	wire.RegisterHostServer(s, f.orders)
 	defer context.AfterFunc(ctx, s.Stop)()
 	if err := s.Serve(ln); ctx.Err() == nil {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +15,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/routing"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
+	"github.com/tidewater/relay/server/internal/kernel/datapath"
 )
 
 const (
@@ -27,27 +26,26 @@ const (
 	sessionsLast = 5 * time.Second
 	// answerWithin is long, since a call that times out costs a new connection, which makes the next one slower still.
 	answerWithin = 4 * time.Second
-	// Probes nearly always settle it. The peers' sessions are asked for after routersAfter tries,
-	// and silence is put down to the network once all have answered in silentAfter.
-	routersAfter, silentAfter = 2, 5
 )
 
 // A proof is what a leaving front has learnt since it last got a packet.
 type proof struct {
-	heard        map[routing.Way]bool
-	tries, whole int // and those in which every peer answered
+	heard     map[routing.Way]bool
+	solicited map[netip.Addr]time.Time // when it asked whether a silent router is still there
+	tries     int
 }
 
-// sessions shares that list among the fronts that ask for it, and among their tries.
+func newProof() *proof {
+	return &proof{heard: map[routing.Way]bool{}, solicited: map[netip.Addr]time.Time{}}
+}
+
+// sessions keeps that list between a front's tries.
 type sessions struct {
-	mu      sync.Mutex
 	at      time.Time
 	routers []netip.Addr
 }
 
 func (s *sessions) list() ([]netip.Addr, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if time.Since(s.at) > sessionsLast {
 		routers, err := announce.Routers()
 		if err != nil {
@@ -63,7 +61,7 @@ type reliefServer struct {
 	wire.UnimplementedReliefServer
 	link      string
 	announcer *announcer
-	sessions  *sessions
+	lastHops  func(renew bool) ([]datapath.LastHop, error)
 }
 
 func (s reliefServer) Listen(ctx context.Context, r *wire.ListenRequest) (*wire.ListenReply, error) {
@@ -75,80 +73,84 @@ func (s reliefServer) Listen(ctx context.Context, r *wire.ListenRequest) (*wire.
 		return nil, err
 	}
 	reply := &wire.ListenReply{Announcement: uint32(s.announcer.state().Announced), Tags: heard}
-	if !r.WantsRouters || routing.Announcement(reply.Announcement) <= routing.Leaving {
-		return reply, nil
-	}
-	routers, err := s.sessions.list()
-	for _, router := range routers {
-		reply.Routers = append(reply.Routers, router.String())
+	hops, err := s.lastHops(false)
+	for _, hop := range hops {
+		if hop.Ago < time.Duration(r.IdleNs) {
+			reply.Ways = append(reply.Ways, &wire.Way{Router: hop.Addr.String(), To: hop.To.String()})
+		}
 	}
 	return reply, err
 }
 
-// doubtRoutes probes by each of this front's BGP routers while its peers listen. It returns why it must not withdraw, or "".
-func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.Front, p *proof) string {
-	routers, err := f.sessions.list()
+// doubtRoutes probes by each router that may send here, while its peers listen. It returns why it must not withdraw, or "".
+// Under keepalived its BGP sessions, if it has any, are not for the VIPs.
+func (f *front) doubtRoutes(ctx context.Context, pool *wire.Pool, peers []fleet.Front, p *proof, byKeepalived bool) string {
+	layout := f.memo.Load().Layout
+	survey := routing.Survey{Addrs: probed(layout), RouteServers: f.RouteServers, Heard: p.heard}
+	hops, err := f.lastHops(p.tries > 0)
+	if err == nil && !byKeepalived {
+		survey.Sessions, err = f.sessions.list()
+	}
 	if err != nil {
-		return fmt.Sprint("it cannot list its BGP sessions: ", err)
-	} else if len(routers) == 0 {
+		return fmt.Sprint("it cannot list its routers: ", err)
+	} else if len(hops)+len(survey.Sessions) == 0 {
 		return ""
 	}
-	layout := f.memo.Load().Layout
 	prober, err := announce.OpenProber(f.Link, f.Addr, layout.Prefixes())
 	if err != nil {
 		return fmt.Sprint("it cannot probe its routers: ", err)
 	}
 	defer prober.Close()
-	survey := routing.Survey{Routers: routers, Addrs: probed(layout), Sent: map[routing.Way]bool{}}
-	ways, request := map[uint32]routing.Way{}, &wire.ListenRequest{WantsRouters: p.tries >= routersAfter}
-	for _, router := range append(slices.Clone(routers), netip.Addr{}) {
-		for _, addr := range survey.Addrs {
-			tag := rand.Uint32()
-			ways[tag], request.Tags = routing.Way{Router: router, To: addr}, append(request.Tags, tag)
-		}
-	}
-
-	send := func() {
-		for tag, way := range ways {
-			if p.heard[way] || prober.Send(way, tag, f.path.LastPort()) {
-				survey.Sent[way] = p.heard[way]
-			}
-		}
-	}
-	if send(); survey.Proven() {
+	if survey.Used = p.usedWays(hops, prober); survey.Doubt() == "" {
 		return ""
+	}
+	p.tries++
+
+	ways, request := map[uint32]routing.Way{}, &wire.ListenRequest{IdleNs: int64(f.announcer.state().Idle)}
+	for _, way := range survey.Unproven() {
+		tag := rand.Uint32()
+		ways[tag], request.Tags = way, append(request.Tags, tag)
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	replies := askToListen(ctx, pool, peers, request)
 	tick := time.NewTicker(reviewEvery / 2)
 	defer tick.Stop()
-	whole := true
-	for left := len(peers); left > 0 && !survey.Proven(); {
+	for left := len(peers); left > 0 && survey.Doubt() != ""; {
 		select {
 		case <-tick.C:
-			send()
-		case r := <-replies:
-			left--
-			if whole = whole && r != nil; routing.Announcement(r.GetAnnouncement()) <= routing.Leaving {
-				continue
-			}
-			for _, tag := range r.Tags {
-				if way, ours := ways[tag]; ours {
-					p.heard[way], survey.Sent[way] = true, true
+			for tag, way := range ways {
+				if p.heard[way] {
+					continue
+				}
+				// A ping takes one path of several, so it is proof only where an address is in one place.
+				if prober.Send(way, tag, f.path.LastPort()); byKeepalived {
+					prober.Ping(way, tag)
 				}
 			}
-			for _, router := range r.Routers {
-				addr, _ := netip.ParseAddr(router)
-				survey.Shared = append(survey.Shared, addr)
-			}
+		case r := <-replies:
+			left--
+			p.hear(r, ways)
 		}
 	}
-	if p.tries++; whole {
-		p.whole++
-	}
-	survey.Patient = p.whole >= silentAfter
 	return survey.Doubt()
+}
+
+// hear takes the answer of a front, which counts only if that stays.
+func (p *proof) hear(r *wire.ListenReply, ways map[uint32]routing.Way) {
+	if routing.Announcement(r.GetAnnouncement()) <= routing.Leaving {
+		return
+	}
+	for _, tag := range r.Tags {
+		if way, ours := ways[tag]; ours {
+			p.heard[way] = true
+		}
+	}
+	for _, way := range r.Ways {
+		router, _ := netip.ParseAddr(way.Router)
+		to, _ := netip.ParseAddr(way.To)
+		p.heard[routing.Way{Router: router, To: to}] = true
+	}
 }
 
 // askToListen sends each front's answer as it comes, or nil for one that has given none by the end of ctx.

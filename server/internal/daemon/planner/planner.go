@@ -126,14 +126,24 @@ func (p *Planner) Run(ctx context.Context) {
 // glance reports whether a census is needed. The daemon's follower reports trouble with the store.
 func (p *Planner) glance(ctx context.Context, s *store.Store) (needed bool) {
 	g, err := s.Glance(ctx)
+	var announces bool
 	p.with(func(now time.Duration) {
 		if err != nil {
 			p.machine.Failed(now)
 		} else {
 			needed = p.machine.Glanced(now, g)
+			announces = needed && p.machine.Announces(g)
 		}
 	})
-	return needed
+	if !announces {
+		return needed
+	}
+	revision, err := s.Announce(ctx, g) // if that fails, others may read a census too
+	if errors.Is(err, store.ErrConflict) {
+		return p.glance(ctx, s)
+	}
+	p.with(func(time.Duration) { p.machine.Announced(revision) })
+	return true
 }
 
 func (p *Planner) plan(ctx context.Context) {

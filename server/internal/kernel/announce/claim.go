@@ -9,15 +9,20 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
+
+// Clients go to the wrong master until a claim is out, so nothing here asks netlink about a link. That waits for RTNL,
+// which a busy host holds for seconds. See journal/bugs/H7c-a-claim-that-waited.md.
 
 // Router returns one on link: that with the longest route to vip, or else any.
 func Router(link string, vip netip.Addr) (router netip.Addr, known bool) {
-	l, err := netlink.LinkByName(link)
+	index, err := nic.Index(link)
 	if err != nil {
 		return router, false
 	}
-	routes, _ := netlink.RouteList(l, unix.AF_INET)
+	routes, _ := netlink.RouteListFiltered(unix.AF_INET, &netlink.Route{LinkIndex: index}, netlink.RT_FILTER_OIF)
 	best := -2
 	for _, r := range routes {
 		length := -1
@@ -34,14 +39,23 @@ func Router(link string, vip netip.Addr) (router netip.Addr, known bool) {
 // Claim tells link's subnet that those of the VIPs which keepalived has put on it are here, as keepalived does every few seconds.
 // The first IPv4 one goes last. A rival watches that one, and would otherwise answer before the rest had been claimed, and lose them.
 func Claim(link string, vips []netip.Addr) error {
-	l, err := net.InterfaceByName(link)
+	index, err := nic.Index(link)
 	if err != nil || !Holds(link, vips) {
+		return err
+	}
+	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	l, err := bindToLink(fd, index)
+	if err != nil {
 		return err
 	}
 	after := slices.IndexFunc(vips, netip.Addr.Is4) + 1
 	for _, vip := range slices.Concat(vips[after:], vips[:after]) {
 		if vip.Is4() {
-			err = errors.Join(err, sendGratuitousARP(l, vip))
+			err = errors.Join(err, sendGratuitousARP(fd, l, vip))
 		} else {
 			err = errors.Join(err, advertiseNeighbour(l, vip))
 		}
@@ -49,12 +63,20 @@ func Claim(link string, vips []netip.Addr) error {
 	return err
 }
 
-func sendGratuitousARP(l *net.Interface, vip netip.Addr) error {
-	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
+// bindToLink binds a packet socket, whose name then has the link's address.
+func bindToLink(fd, index int) (*net.Interface, error) {
+	if err := unix.Bind(fd, &unix.SockaddrLinklayer{Ifindex: index}); err != nil {
+		return nil, err
 	}
-	defer unix.Close(fd)
+	name, err := unix.Getsockname(fd)
+	own, ok := name.(*unix.SockaddrLinklayer)
+	if !ok {
+		return nil, errors.Join(errors.New("the link's own address is unknown"), err)
+	}
+	return &net.Interface{Index: index, HardwareAddr: own.Addr[:min(int(own.Halen), len(own.Addr))]}, nil
+}
+
+func sendGratuitousARP(fd int, l *net.Interface, vip netip.Addr) error {
 	everybody := [8]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
 	request := []byte{0, 1, 8, 0, 6, 4, 0, 1} // for Ethernet and IPv4
 	to := &unix.SockaddrLinklayer{Protocol: binary.NativeEndian.Uint16([]byte{8, 6}), Ifindex: l.Index, Halen: 6, Addr: everybody}

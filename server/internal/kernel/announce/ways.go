@@ -48,12 +48,15 @@ type Prober struct {
 	fd, link int
 	v4, v6   netip.Addr // sources
 
-	neighbours []netlink.Neigh // as it was opened, since to list them costs far more than a probe
+	neighbours Neighbours // as it was opened
+	placed     map[netip.Addr]net.HardwareAddr
 }
 
 // OpenProber takes the front's link, its address there, and the prefixes that no probe may come from.
 func OpenProber(link string, addr netip.Addr, steered []netip.Prefix) (_ *Prober, err error) {
-	p := &Prober{v4: addr}
+	a := addr.As4()
+	sixToFour := netip.AddrFrom16([16]byte{0x20, 0x02, a[0], a[1], a[2], a[3], 15: 1}) // which every IPv4 address has, and nobody answers a probe
+	p := &Prober{v4: addr, v6: sixToFour, placed: map[netip.Addr]net.HardwareAddr{}}
 	if p.link, err = nic.Index(link); err != nil {
 		return nil, err
 	}
@@ -62,48 +65,75 @@ func OpenProber(link string, addr netip.Addr, steered []netip.Prefix) (_ *Prober
 			p.v6 = a
 		}
 	}
-	p.neighbours, _ = nic.Whole(func() ([]netlink.Neigh, error) { return netlink.NeighList(0, netlink.FAMILY_ALL) })
+	p.neighbours = ListNeighbours()
 	p.fd, err = unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	return p, os.NewSyscallError("socket", err)
 }
 
 func (p *Prober) Close() error { return unix.Close(p.fd) }
 
-// Send reports whether it could send a datagram, and a reset for servicePort, that way.
-func (p *Prober) Send(way routing.Way, tag uint32, servicePort uint16) (sent bool) {
-	from, protocol := p.v4, uint16(unix.ETH_P_IP)
+// Place says where on the front's link a router is, which the kernel may not know.
+func (p *Prober) Place(router netip.Addr, linkAddr net.HardwareAddr) { p.placed[router] = linkAddr }
+
+// Send sends a datagram, and a reset for servicePort, that way. One that cannot be sent is never heard.
+func (p *Prober) Send(way routing.Way, tag uint32, servicePort uint16) {
+	from := p.v4
 	if way.To.Is6() {
-		from, protocol = p.v6, unix.ETH_P_IPV6
+		from = p.v6
 	}
 	by := way.Router
 	if !by.IsValid() {
 		by = way.To
 	}
 	hop, ok := p.nextHop(by)
-	if !ok || !from.IsValid() {
-		return false
+	if !ok {
+		return
 	}
-	to := &unix.SockaddrLinklayer{Protocol: inNetworkOrder(protocol), Ifindex: hop.LinkIndex, Halen: uint8(len(hop.HardwareAddr))}
-	copy(to.Addr[:], hop.HardwareAddr)
-	_ = unix.Sendto(p.fd, tagged(from, netip.AddrPortFrom(way.To, discardPort), unix.IPPROTO_UDP, tag), 0, to) // one that fails is never heard
+	p.hand(hop, from, tagged(from, netip.AddrPortFrom(way.To, discardPort), unix.IPPROTO_UDP, tag))
 	if servicePort != 0 {
-		_ = unix.Sendto(p.fd, tagged(from, netip.AddrPortFrom(way.To, servicePort), unix.IPPROTO_TCP, tag), 0, to)
+		p.hand(hop, from, tagged(from, netip.AddrPortFrom(way.To, servicePort), unix.IPPROTO_TCP, tag))
 	}
-	return true
+}
+
+// Ping asks a placed neighbour for an echo in the name of way.To. Its answer is a probe that it need not forward.
+func (p *Prober) Ping(way routing.Way, tag uint32) {
+	const echo4, echo6 = 8, 128
+	probe := make([]byte, probeSize)
+	binary.BigEndian.PutUint32(probe[tagOffset:], tag)
+	binary.BigEndian.PutUint16(probe[markOffset:], probeMark)
+	linkAddr, placed := p.placed[way.Router]
+	hop := netlink.Neigh{LinkIndex: p.link, HardwareAddr: linkAddr}
+	if placed && way.To.Is6() { // it may be known only by its IPv4 address, and the frame goes to it alone
+		probe[0] = echo6
+		p.hand(hop, way.To, repair.Packet(way.To, netip.IPv6LinkLocalAllNodes(), unix.IPPROTO_ICMPV6, probe))
+	} else if placed && way.Router.Is4() {
+		probe[0] = echo4
+		p.hand(hop, way.To, repair.Packet(way.To, way.Router, unix.IPPROTO_ICMP, probe))
+	}
+}
+
+// hand sends a packet of addr's family to a neighbour.
+func (p *Prober) hand(hop netlink.Neigh, addr netip.Addr, packet []byte) {
+	to := &unix.SockaddrLinklayer{Protocol: inNetworkOrder(unix.ETH_P_IP), Ifindex: hop.LinkIndex, Halen: uint8(len(hop.HardwareAddr))}
+	if addr.Is6() {
+		to.Protocol = inNetworkOrder(unix.ETH_P_IPV6)
+	}
+	copy(to.Addr[:], hop.HardwareAddr)
+	_ = unix.Sendto(p.fd, packet, 0, to)
 }
 
 // nextHop finds the neighbour that is addr, or else the one by which the front's link leads there.
 func (p *Prober) nextHop(addr netip.Addr) (netlink.Neigh, bool) {
+	if linkAddr, ok := p.placed[addr]; ok {
+		return netlink.Neigh{LinkIndex: p.link, HardwareAddr: linkAddr}, true
+	}
 	hops := []net.IP{addr.AsSlice()}
 	if routes, err := netlink.RouteGetWithOptions(addr.AsSlice(), &netlink.RouteGetOptions{OifIndex: p.link}); err == nil && len(routes) > 0 {
 		hops = append(hops, routes[0].Gw)
 	}
 	for _, hop := range hops {
-		known := func(n netlink.Neigh) bool {
-			return n.IP.Equal(hop) && n.State&netlink.NUD_NOARP == 0 && len(n.HardwareAddr) > 0
-		}
-		if i := slices.IndexFunc(p.neighbours, known); i >= 0 {
-			return p.neighbours[i], true
+		if n, known := p.neighbours.find(hop); known {
+			return n, true
 		}
 	}
 	return netlink.Neigh{}, false

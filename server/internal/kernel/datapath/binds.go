@@ -36,6 +36,8 @@ func (g *Gate) GuardBinds(cgroup string) error {
 	defer loaded.Close()
 	g.lent = loaded.DetachMap("lent")
 	g.onClose(g.lent.Close)
+	g.born = loaded.DetachMap("born")
+	g.onClose(g.born.Close)
 	if !g.NotesSockets() { // an earlier agent's program stays, for the notes that are left
 		onClose := loaded.DetachProgram("on_close")
 		g.onClose(onClose.Close)
@@ -110,6 +112,14 @@ func (g *Gate) ForbidBind(fd int) error {
 		return fmt.Errorf("keep it from being bound again: %w", err)
 	}
 	return nil
+}
+
+// NoteNursery is [Gate.ForbidBind] for all the sockets of a listener, and has each get the congestion window that its order names.
+func (g *Gate) NoteNursery(fd int) error {
+	if g.born == nil {
+		return nil
+	}
+	return g.born.Put(int32(fd), uint8(1))
 }
 
 // ErrUnguarded is the error for a socket whose binds the gate does not see.

@@ -16,6 +16,7 @@ import (
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
+	bindsMapBorn          = "born"
 	bindsMapLeaseWaits    = "lease_waits"
 	bindsMapLent          = "lent"
 	bindsMapListenerUsers = "listener_users"
@@ -84,6 +85,7 @@ type bindsProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type bindsMapSpecs struct {
+	Born          *ebpf.MapSpec `ebpf:"born"`
 	LeaseWaits    *ebpf.MapSpec `ebpf:"lease_waits"`
 	Lent          *ebpf.MapSpec `ebpf:"lent"`
 	ListenerUsers *ebpf.MapSpec `ebpf:"listener_users"`
@@ -118,6 +120,7 @@ func (o *bindsObjects) Close() error {
 //
 // It can be passed to loadBindsObjects or ebpf.CollectionSpec.LoadAndAssign.
 type bindsMaps struct {
+	Born          *ebpf.Map `ebpf:"born"`
 	LeaseWaits    *ebpf.Map `ebpf:"lease_waits"`
 	Lent          *ebpf.Map `ebpf:"lent"`
 	ListenerUsers *ebpf.Map `ebpf:"listener_users"`
@@ -128,6 +131,7 @@ type bindsMaps struct {
 
 func (m *bindsMaps) Close() error {
 	return _BindsClose(
+		m.Born,
 		m.LeaseWaits,
 		m.Lent,
 		m.ListenerUsers,

@@ -94,6 +94,24 @@ func (n *node) removeOldFilters(name, filterName string, current *ebpf.Program, 
 	return err
 }
 
+// keepFilter is for a link of Relay's own. It replaces an earlier daemon's filter, and reports whether it had to.
+func keepFilter(device uint32, hook ebpf.AttachType, name string, program *ebpf.Program) (changed bool, _ error) {
+	info, err := program.Info()
+	if err != nil {
+		return false, err
+	}
+	id, _ := info.ID()
+	if filters, _ := listFilters(device, hook); slices.Contains(programsOf(filters), id) {
+		return false, nil
+	}
+	if err := addClsact(device); err != nil {
+		return false, err
+	}
+	attrs := netlink.FilterAttrs{LinkIndex: int(device), Parent: filterParent(hook), Protocol: unix.ETH_P_ALL, Priority: 1, Handle: TunnelPort}
+	err = netlink.FilterReplace(&netlink.BpfFilter{FilterAttrs: attrs, Name: name, Fd: program.FD(), DirectAction: true})
+	return err == nil, err
+}
+
 // removeFilter does nothing if there is none of that name, or the link has gone.
 func removeFilter(device uint32, hook ebpf.AttachType, name string) error {
 	filters, _ := listFilters(device, hook)

@@ -85,18 +85,20 @@ func (c Config) settings() (settings, error) {
 	if mtu < MinMTU {
 		return settings{}, fmt.Errorf("an MTU of %d on %s leaves no room for the tunnel: raise it to %d or more", mtu, c.Link, MinMTU)
 	}
-	key := c.Layout.HashKey
+	s := layoutSettings(c.Layout)
+	s.Addr, s.Link, s.Mtu = packAddr(c.Addr), uint32(link.Index), uint32(mtu)
+	return s, nil
+}
+
+func layoutSettings(l steering.Layout) settings {
 	s := settings{
-		HashKey:    [2]uint64{binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:])},
-		VipCount:   uint32(len(c.Layout.VIPs)),
-		BucketMask: c.Layout.Buckets - 1,
-		Addr:       packAddr(c.Addr),
-		Link:       uint32(link.Index),
-		Mtu:        uint32(mtu),
+		HashKey:    [2]uint64{binary.LittleEndian.Uint64(l.HashKey[:]), binary.LittleEndian.Uint64(l.HashKey[8:])},
+		VipCount:   uint32(len(l.VIPs)),
+		BucketMask: l.Buckets - 1,
 	}
-	for i, vip := range c.Layout.VIPs {
+	for i, vip := range l.VIPs {
 		s.Vips[i] = vip.As16()
 	}
-	s.setEgress(c.Layout)
-	return s, nil
+	s.setEgress(l)
+	return s
 }

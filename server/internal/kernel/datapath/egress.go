@@ -9,8 +9,8 @@ import (
 
 // The gate lets a leg's SYN out only with MarkDial. MarkSearch is for a segment that may leave only if its tuple is unused.
 const (
-	MarkDial   = 0x524c5905
-	MarkSearch = 0x524c5906
+	MarkDial   = 0x524c1005
+	MarkSearch = 0x524c1006
 )
 
 // setEgress fills both places, with the same prefix if there is only one.

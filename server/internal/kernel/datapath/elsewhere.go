@@ -68,7 +68,7 @@ func (n *node) guardOtherLinks(program *ebpf.Program) (changed bool, _ error) {
 func (n *node) isWayOut(link netlink.Link) bool {
 	a := link.Attrs()
 	isMember := a.MasterIndex != 0 && (a.Slave == nil || a.Slave.SlaveType() != "vrf")
-	return uint32(a.Index) != n.settings.Link && a.Flags&net.FlagLoopback == 0 && a.Name != tapName && a.Name != ticksName && link.Type() != "dummy" && !isMember
+	return uint32(a.Index) != n.settings.Link && a.Flags&net.FlagLoopback == 0 && a.Name != tapName && a.Name != ticksName && !isForMerging(a.Name) && link.Type() != "dummy" && !isMember
 }
 
 // guard replaces the filter of an earlier daemon, which has the same handle.

@@ -80,7 +80,10 @@ const (
 	frontMapDueResets       = "due_resets"
 	frontMapFallbacks       = "fallbacks"
 	frontMapGone            = "gone"
+	frontMapHopAddrs        = "hop_addrs"
+	frontMapHopCache        = "hop_cache"
 	frontMapLastHeard       = "last_heard"
+	frontMapLastHops        = "last_hops"
 	frontMapNotingOrphans   = "noting_orphans"
 	frontMapOrphans         = "orphans"
 	frontMapRefused         = "refused"
@@ -162,7 +165,10 @@ type frontMapSpecs struct {
 	DueResets     *ebpf.MapSpec `ebpf:"due_resets"`
 	Fallbacks     *ebpf.MapSpec `ebpf:"fallbacks"`
 	Gone          *ebpf.MapSpec `ebpf:"gone"`
+	HopAddrs      *ebpf.MapSpec `ebpf:"hop_addrs"`
+	HopCache      *ebpf.MapSpec `ebpf:"hop_cache"`
 	LastHeard     *ebpf.MapSpec `ebpf:"last_heard"`
+	LastHops      *ebpf.MapSpec `ebpf:"last_hops"`
 	NotingOrphans *ebpf.MapSpec `ebpf:"noting_orphans"`
 	Orphans       *ebpf.MapSpec `ebpf:"orphans"`
 	Refused       *ebpf.MapSpec `ebpf:"refused"`
@@ -210,7 +216,10 @@ type frontMaps struct {
 	DueResets     *ebpf.Map `ebpf:"due_resets"`
 	Fallbacks     *ebpf.Map `ebpf:"fallbacks"`
 	Gone          *ebpf.Map `ebpf:"gone"`
+	HopAddrs      *ebpf.Map `ebpf:"hop_addrs"`
+	HopCache      *ebpf.Map `ebpf:"hop_cache"`
 	LastHeard     *ebpf.Map `ebpf:"last_heard"`
+	LastHops      *ebpf.Map `ebpf:"last_hops"`
 	NotingOrphans *ebpf.Map `ebpf:"noting_orphans"`
 	Orphans       *ebpf.Map `ebpf:"orphans"`
 	Refused       *ebpf.Map `ebpf:"refused"`
@@ -232,7 +241,10 @@ func (m *frontMaps) Close() error {
 		m.DueResets,
 		m.Fallbacks,
 		m.Gone,
+		m.HopAddrs,
+		m.HopCache,
 		m.LastHeard,
+		m.LastHops,
 		m.NotingOrphans,
 		m.Orphans,
 		m.Refused,

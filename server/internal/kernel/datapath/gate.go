@@ -32,6 +32,7 @@ type Gate struct {
 	untracking firewall.Holder
 	neighbours nic.Neighbours
 	lent       *ebpf.Map // nil unless it guards binds
+	born       *ebpf.Map // or has tried to
 
 	spent                   spentCookies
 	cloned                  []atomic.Int64
@@ -139,6 +140,7 @@ func (g *Gate) Attach() error {
 	_ = firewall.Untrack(g.layout.Prefixes())         // a kernel without nftables may need none; Maintain tries again, and warns
 	_, _ = g.untracking.Hold(g.layout.Prefixes())     // so too
 	_, _ = g.guardOtherLinks(g.objects.GateElsewhere) // so too
+	_ = g.keepMerging()                               // so too
 	_ = g.neighbours.Tend(false)                      // so too
 	if err := g.attach("replay", g.objects.GateReplay, g.settings.Tap, ebpf.AttachTCXIngress); err != nil {
 		return err

@@ -23,6 +23,7 @@ const (
 	gateMapCloned         = "cloned"
 	gateMapCopiedFlows    = "copied_flows"
 	gateMapCounters       = "counters"
+	gateMapCutter         = "cutter"
 	gateMapDepartures     = "departures"
 	gateMapDestroyed      = "destroyed"
 	gateMapDirect         = "direct"
@@ -91,6 +92,8 @@ const (
 	gateProgGateElsewhere = "gate_elsewhere"
 	gateProgGateHearing   = "gate_hearing"
 	gateProgGateIngress   = "gate_ingress"
+	gateProgGateJoin      = "gate_join"
+	gateProgGateRefuse    = "gate_refuse"
 	gateProgGateReplay    = "gate_replay"
 	gateVarCounterNames   = "counter_names"
 	gateVarSettings       = "settings"
@@ -142,6 +145,8 @@ type gateProgramSpecs struct {
 	GateElsewhere *ebpf.ProgramSpec `ebpf:"gate_elsewhere"`
 	GateHearing   *ebpf.ProgramSpec `ebpf:"gate_hearing"`
 	GateIngress   *ebpf.ProgramSpec `ebpf:"gate_ingress"`
+	GateJoin      *ebpf.ProgramSpec `ebpf:"gate_join"`
+	GateRefuse    *ebpf.ProgramSpec `ebpf:"gate_refuse"`
 	GateReplay    *ebpf.ProgramSpec `ebpf:"gate_replay"`
 }
 
@@ -156,6 +161,7 @@ type gateMapSpecs struct {
 	Cloned        *ebpf.MapSpec `ebpf:"cloned"`
 	CopiedFlows   *ebpf.MapSpec `ebpf:"copied_flows"`
 	Counters      *ebpf.MapSpec `ebpf:"counters"`
+	Cutter        *ebpf.MapSpec `ebpf:"cutter"`
 	Departures    *ebpf.MapSpec `ebpf:"departures"`
 	Destroyed     *ebpf.MapSpec `ebpf:"destroyed"`
 	Direct        *ebpf.MapSpec `ebpf:"direct"`
@@ -257,6 +263,7 @@ type gateMaps struct {
 	Cloned        *ebpf.Map `ebpf:"cloned"`
 	CopiedFlows   *ebpf.Map `ebpf:"copied_flows"`
 	Counters      *ebpf.Map `ebpf:"counters"`
+	Cutter        *ebpf.Map `ebpf:"cutter"`
 	Departures    *ebpf.Map `ebpf:"departures"`
 	Destroyed     *ebpf.Map `ebpf:"destroyed"`
 	Direct        *ebpf.Map `ebpf:"direct"`
@@ -332,6 +339,7 @@ func (m *gateMaps) Close() error {
 		m.Cloned,
 		m.CopiedFlows,
 		m.Counters,
+		m.Cutter,
 		m.Departures,
 		m.Destroyed,
 		m.Direct,
@@ -415,6 +423,8 @@ type gatePrograms struct {
 	GateElsewhere *ebpf.Program `ebpf:"gate_elsewhere"`
 	GateHearing   *ebpf.Program `ebpf:"gate_hearing"`
 	GateIngress   *ebpf.Program `ebpf:"gate_ingress"`
+	GateJoin      *ebpf.Program `ebpf:"gate_join"`
+	GateRefuse    *ebpf.Program `ebpf:"gate_refuse"`
 	GateReplay    *ebpf.Program `ebpf:"gate_replay"`
 }
 
@@ -424,6 +434,8 @@ func (p *gatePrograms) Close() error {
 		p.GateElsewhere,
 		p.GateHearing,
 		p.GateIngress,
+		p.GateJoin,
+		p.GateRefuse,
 		p.GateReplay,
 	)
 }

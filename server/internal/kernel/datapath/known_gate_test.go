@@ -10,17 +10,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-func TestAStrangerCannotTunnelInAFrontsName(t *testing.T) {
-	t.Parallel()
-	bug := testkit.KnownBug(t, "V47")
-	g := detachedGate(t)
-	routeAll(g, local)
-	_, _, err := run(g.objects.GateIngress, arriving(fromFront.around(request(flow4)))) // which takes no key to make
-	if must(t, err); counters(t, g)["delivered"] > 0 {
-		bug.Errorf("it was delivered")
-	}
-}
-
 func TestAProgramThatTakesFirstPlaceAfterTheCheckLetsNoRepeatPastTheFence(t *testing.T) {
 	needTCX(t)
 	t.Parallel()

@@ -68,6 +68,9 @@ func (n *node) prepare(c Config, role string) (err error) {
 	return err
 }
 
+// PinDir returns where its maps are pinned.
+func (n *node) PinDir() string { return n.dir }
+
 func (n *node) role() string { return filepath.Base(n.dir) }
 
 // load loads new programs into objects, around the pinned maps.

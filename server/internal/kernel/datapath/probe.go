@@ -35,22 +35,34 @@ func ProbeFront() error { return probePrograms(loadFront) }
 func ProbeGate() error { return probePrograms(loadGate) }
 
 func probePrograms(read func() (*ebpf.CollectionSpec, error)) error {
-	spec, err := read()
-	if err != nil {
-		return err
+	loaded, err := loadWith(read, probeSettings())
+	if err == nil {
+		loaded.Close()
 	}
-	// The verifier skips what is dead, and with no VIP nearly everything is.
+	return err
+}
+
+// probeSettings switch everything on, since the verifier skips what is dead.
+func probeSettings() settings {
 	all := settings{VipCount: uint32(MaxVIPs), Mtu: 1500, SharesKernel: 1, HasOpenPorts: 1}
 	all.setEgress(steering.Layout{Buckets: 1 << 16, Egress: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("2001:db8::/120")}})
-	if err := spec.Variables["settings"].Set(all); err != nil {
-		return err
+	return all
+}
+
+// loadWith pins nothing.
+func loadWith(read func() (*ebpf.CollectionSpec, error), s settings) (*ebpf.Collection, error) {
+	spec, err := read()
+	if err != nil {
+		return nil, err
+	}
+	if err := spec.Variables["settings"].Set(s); err != nil {
+		return nil, err
 	}
 	loaded, err := ebpf.NewCollection(spec)
 	if err != nil {
-		return fmt.Errorf("load eBPF programs: %w", err)
+		return nil, fmt.Errorf("load eBPF programs: %w", err)
 	}
-	loaded.Close()
-	return nil
+	return loaded, nil
 }
 
 // ProbeHook says how programs would attach to the named link: with tcx, or with clsact.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	markMarker = 0x524c5911 // MARK_MARKER of bpf/marks.h
+	markMarker = 0x524c1011 // MARK_MARKER of bpf/marks.h
 	markerPort = 9          // discard. A front on this host would take the tunnel's for a forgery.
 
 	ordinaryPriority, clonePriority = 0, 7 // TC_PRIO_BESTEFFORT and TC_PRIO_CONTROL

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -112,17 +113,22 @@ func (t *tap) configure(kept bool) (err error) {
 	return errors.Join(
 		// A device that merely regains its carrier drops frames until a kernel worker notices.
 		netlink.LinkSetDown(device),
-		disableIPv6(tapName),
+		quietIPv6(device),
 		netlink.LinkSetTxQLen(device, tapQueue),
 		netlink.QdiscReplace(noQueue),
 		netlink.LinkSetUp(device),
 	)
 }
 
-func disableIPv6(device string) error {
-	err := os.WriteFile("/proc/sys/net/ipv6/conf/"+device+"/disable_ipv6", []byte("1"), 0)
-	if errors.Is(err, fs.ErrNotExist) {
+// quietIPv6 keeps the kernel's own frames out of the hold. A container cannot write /proc/sys, and there it will do
+// to give the device no address: the few frames that are then sent have no slot.
+func quietIPv6(device netlink.Link) error {
+	err := os.WriteFile("/proc/sys/net/ipv6/conf/"+device.Attrs().Name+"/disable_ipv6", []byte("1"), 0)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case errors.Is(err, unix.EROFS):
+		return netlink.LinkSetIP6AddrGenMode(device, nl.IN6_ADDR_GEN_MODE_NONE)
 	}
 	return err
 }

@@ -2,12 +2,9 @@ package datapath
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cilium/ebpf"
-	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
@@ -23,19 +20,6 @@ func (f *Front) keepTicks() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("start the timer of the link %s: %w", ticksName, err)
 	}
-	program := f.objects.FrontTick
-	info, err := program.Info()
-	if err != nil {
-		return false, err
-	}
-	id, _ := info.ID()
-	if filters, _ := listFilters(device, ebpf.AttachTCXEgress); slices.Contains(programsOf(filters), id) {
-		return changed, nil
-	}
-	if err := addClsact(device); err != nil {
-		return false, err
-	}
-	attrs := netlink.FilterAttrs{LinkIndex: int(device), Parent: netlink.HANDLE_MIN_EGRESS, Protocol: unix.ETH_P_ALL, Priority: 1, Handle: TunnelPort}
-	err = netlink.FilterReplace(&netlink.BpfFilter{FilterAttrs: attrs, Name: "relay-front-tick", Fd: program.FD(), DirectAction: true})
-	return err == nil, err
+	added, err := keepFilter(device, ebpf.AttachTCXEgress, "relay-front-tick", f.objects.FrontTick)
+	return changed || added, err
 }

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const markTrial = 0x524c5910 // MARK_TRIAL of bpf/marks.h
+const markTrial = 0x524c1010 // MARK_TRIAL of bpf/marks.h
 
 // trialGroup is set aside for experiments. It needs no route or neighbour, and no router passes it on.
 var trialGroup = [4]byte{224, 0, 0, 254}

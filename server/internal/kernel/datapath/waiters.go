@@ -15,7 +15,7 @@ import (
 )
 
 // A waiter is struct waiter in bpf/failover/waiters.h.
-type waiter struct{ Ack, Holder uint32 }
+type waiter struct{ Ack, Holder, Other uint32 }
 
 // Waiters returns the clients whose packets the gate has copied to a holder. See bpf/failover/waiters.h.
 func (g *Gate) Waiters() (all []failover.Waiter, err error) {
@@ -23,7 +23,8 @@ func (g *Gate) Waiters() (all []failover.Waiter, err error) {
 		flow := key.Flow()
 		route := g.Bucket(g.layout.Bucket(flow))
 		straggles := g.objects.Flows.Lookup(keyOf(key), new(uint64)) == nil
-		all = append(all, failover.Waiter{Flow: flow, Ack: w.Ack, Holder: unpackAddr(w.Holder), Quiet: route.Quiet || route.Kind == steering.InHandoff || straggles})
+		quiet := route.Quiet || route.Kind == steering.InHandoff || straggles
+		all = append(all, failover.Waiter{Flow: flow, Ack: w.Ack, Holder: unpackAddr(w.Holder), Other: unpackAddr(w.Other), Quiet: quiet})
 	})
 	return all, err
 }
@@ -60,7 +61,7 @@ func (g *Gate) keepReset(w failover.Waiter) error {
 		if err == nil {
 			return nil
 		} else if !errors.Is(err, unix.E2BIG) || waited >= keptFor {
-			return errors.Join(err, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{w.Ack, packAddr(w.Holder)}))
+			return errors.Join(err, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{w.Ack, packAddr(w.Holder), packAddr(w.Other)}))
 		}
 		time.Sleep(pause)
 	}

@@ -77,8 +77,8 @@ func TestAClientThatAThirdGatewayMayHaveIsNoWaiter(t *testing.T) {
 			f.gate.lease.resetsUntil.Store(0)
 			f.copyRequest(t, flow4)
 		},
-		"there is another holder": func(t *testing.T, f *fleet) {
-			must(t, f.gate.CopyTo(layout.Bucket(flow4), 3, []netip.Addr{peerAddr, otherPeer}))
+		"there are two other holders": func(t *testing.T, f *fleet) {
+			must(t, f.gate.CopyTo(layout.Bucket(flow4), 3, []netip.Addr{peerAddr, otherPeer, otherPeer.Next()}))
 			f.copyRequest(t, flow4)
 		},
 	} {
@@ -91,6 +91,24 @@ func TestAClientThatAThirdGatewayMayHaveIsNoWaiter(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWaiterNamesBothOfTwoHolders(t *testing.T) {
+	t.Parallel()
+	f := newSuccessor(t)
+	expectOther := func(holders []netip.Addr, other netip.Addr) {
+		t.Helper()
+		must(t, f.gate.CopyTo(layout.Bucket(flow4), 3, holders))
+		f.copyRequest(t, flow4)
+		waiters, err := f.gate.Waiters()
+		if must(t, err); len(waiters) != 1 || waiters[0].Holder != peerAddr || waiters[0].Other != other {
+			t.Fatalf("with the holders %v, the waiters are %v", holders, waiters)
+		}
+	}
+	expectOther([]netip.Addr{peerAddr, otherPeer}, otherPeer)
+	expectOther([]netip.Addr{otherPeer.Next(), peerAddr}, otherPeer.Next())
+	expectOther(nil, netip.Addr{})
+	expectOther([]netip.Addr{peerAddr, otherPeer}, netip.Addr{}) // which came too late to have it
 }
 
 func TestAWaiterWhoseConnectionHasEndedIsNotReset(t *testing.T) {
@@ -113,7 +131,7 @@ func fillWaiting(t *testing.T, g *Gate) (all []failover.Waiter) {
 	for i := range g.objects.KeptResets.MaxEntries() + 1 {
 		w := failover.Waiter{Flow: flow4, Ack: i, Holder: peerAddr}
 		w.Flow.Client = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, byte(i >> 16)}), uint16(i))
-		must(t, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{w.Ack, packAddr(w.Holder)}))
+		must(t, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{Ack: w.Ack, Holder: packAddr(w.Holder)}))
 		all = append(all, w)
 	}
 	return all
@@ -145,13 +163,13 @@ func TestTheLastReleasesWaitersAreTakenOver(t *testing.T) {
 	old, err := ebpf.NewMapWithOptions(&ebpf.MapSpec{Name: "waiters", Type: ebpf.Hash, KeySize: 40, ValueSize: 8, MaxEntries: 1 << 17, Pinning: ebpf.PinByName}, ebpf.MapOptions{PinPath: g.dir})
 	must(t, err)
 	defer old.Close()
-	must(t, old.Put(flow4.Key(), waiter{Ack: 7, Holder: 1}))
+	must(t, old.Put(flow4.Key(), formerWaiter{Ack: 7, Holder: 1}))
 	must(t, g.inheritWaiters())
 	waiters, err := g.Waiters()
 	if must(t, err); len(waiters) != 1 || waiters[0].Flow != flow4 || waiters[0].Ack != 7 {
 		t.Errorf("the waiters are %+v", waiters)
 	}
-	if old.Lookup(flow4.Key(), new(waiter)) == nil {
+	if old.Lookup(flow4.Key(), new(formerWaiter)) == nil {
 		t.Error("the next agent would take it over again")
 	}
 }

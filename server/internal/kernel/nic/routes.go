@@ -1,6 +1,7 @@
 package nic
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,9 +20,9 @@ var ErrOtherRoute = errors.New("it would bypass the gate")
 type Routes struct {
 	link *unix.Ifreq
 
-	mu     sync.Mutex
-	fd     int
-	answer []byte
+	mu               sync.Mutex
+	fd               int
+	requests, answer []byte
 }
 
 // OpenRoutes takes that link's name.
@@ -55,41 +56,54 @@ func (r *Routes) Check(local, remote netip.AddrPort, uid uint32) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	// The first answer is the path of the moment, and the second the whole route, whose other paths may be taken later.
-	for _, flags := range []uint32{0, unix.RTM_F_FIB_MATCH} {
-		attrs, err := r.ask(routeRequest(local, remote, uid, flags))
-		if err != nil {
-			return fmt.Errorf("look up the route from %v to %v: %w", local.Addr(), remote.Addr(), err)
-		}
-		if way := r.otherWay(attrs); way != "" {
-			return fmt.Errorf("%w: the route from %v to %v leads %s, and the gate is on %s", ErrOtherRoute, local.Addr(), remote.Addr(), way, r.link.Name())
-		}
+	r.requests = appendRouteRequest(r.requests[:0], local, remote, uid, 0)
+	r.requests = appendRouteRequest(r.requests, local, remote, uid, unix.RTM_F_FIB_MATCH)
+	_, err := unix.Write(r.fd, r.requests) // the kernel has answered both when this returns
+	var way string
+	for range 2 { // even after a failure, or the next check would read this one's answer
+		attrs, unread := r.readRoute()
+		err, way = cmp.Or(err, unread), cmp.Or(way, r.otherWay(attrs))
+	}
+	if err != nil {
+		return fmt.Errorf("look up the route from %v to %v: %w", local.Addr(), remote.Addr(), err)
+	}
+	if way != "" {
+		return fmt.Errorf("%w: the route from %v to %v leads %s, and the gate is on %s", ErrOtherRoute, local.Addr(), remote.Addr(), way, r.link.Name())
 	}
 	return nil
 }
 
-// routeRequest has all that a policy rule or a choice of path goes by, for a socket with no mark.
-func routeRequest(local, remote netip.AddrPort, uid, flags uint32) []byte {
-	bits := uint8(remote.Addr().BitLen())
-	header := &nl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET6, Dst_len: bits, Src_len: bits, Flags: flags}}
+// appendRouteRequest gives all that a policy rule or a choice of path goes by, for a socket with no mark.
+// Package nl would allocate for each attribute, which took as long as the kernel does, for every leg that moved.
+func appendRouteRequest(b []byte, local, remote netip.AddrPort, uid, flags uint32) []byte {
+	native, start := binary.NativeEndian, len(b)
+	family, bits := uint8(unix.AF_INET6), uint8(remote.Addr().BitLen())
 	if remote.Addr().Is4() {
-		header.Family = unix.AF_INET
+		family = unix.AF_INET
 	}
-	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, 0)
-	request.AddData(header)
-	request.AddData(nl.NewRtAttr(unix.RTA_SRC, local.Addr().AsSlice()))
-	request.AddData(nl.NewRtAttr(unix.RTA_DST, remote.Addr().AsSlice()))
-	request.AddData(nl.NewRtAttr(unix.RTA_IP_PROTO, []byte{unix.IPPROTO_TCP}))
-	request.AddData(nl.NewRtAttr(unix.RTA_SPORT, nl.BEUint16Attr(local.Port())))
-	request.AddData(nl.NewRtAttr(unix.RTA_DPORT, nl.BEUint16Attr(remote.Port())))
-	request.AddData(nl.NewRtAttr(unix.RTA_UID, nl.Uint32Attr(uid)))
-	return request.Serialize()
+	b = append(b, make([]byte, unix.SizeofNlMsghdr+unix.SizeofRtMsg)...)
+	native.PutUint16(b[start+4:], unix.RTM_GETROUTE)
+	native.PutUint16(b[start+6:], unix.NLM_F_REQUEST)
+	copy(b[start+unix.SizeofNlMsghdr:], []byte{family, bits, bits})
+	native.PutUint32(b[len(b)-4:], flags)
+
+	add := func(kind uint16, value []byte) {
+		b = native.AppendUint16(native.AppendUint16(b, uint16(unix.SizeofRtAttr+len(value))), kind)
+		b = append(append(b, value...), make([]byte, -len(value)&3)...)
+	}
+	var room [4]byte
+	add(unix.RTA_SRC, local.Addr().AsSlice())
+	add(unix.RTA_DST, remote.Addr().AsSlice())
+	add(unix.RTA_IP_PROTO, []byte{unix.IPPROTO_TCP})
+	add(unix.RTA_SPORT, binary.BigEndian.AppendUint16(room[:0], local.Port()))
+	add(unix.RTA_DPORT, binary.BigEndian.AppendUint16(room[:0], remote.Port()))
+	add(unix.RTA_UID, native.AppendUint32(room[:0], uid))
+	native.PutUint32(b[start:], uint32(len(b)-start))
+	return b
 }
 
-// ask returns a route's attributes, or none if there is no route. The kernel has answered when the write returns.
-func (r *Routes) ask(request []byte) (attrs []byte, _ error) {
-	if _, err := unix.Write(r.fd, request); err != nil {
-		return nil, err
-	}
+// readRoute returns a route's attributes, or none if there is no route.
+func (r *Routes) readRoute() (attrs []byte, _ error) {
 	n, err := unix.Read(r.fd, r.answer)
 	if err != nil {
 		return nil, err
@@ -108,15 +122,16 @@ func (r *Routes) ask(request []byte) (attrs []byte, _ error) {
 
 // otherWay describes the first path of a route that is not plainly by the link, if it has one.
 func (r *Routes) otherWay(attrs []byte) (way string) {
-	parsed, _ := nl.ParseRouteAttr(attrs) // they are the kernel's
-	for i := 0; way == "" && i < len(parsed); i++ {
-		switch a := parsed[i]; a.Attr.Type {
+	for way == "" && len(attrs) >= unix.SizeofRtAttr { // they are the kernel's
+		size, kind := int(binary.NativeEndian.Uint16(attrs)), binary.NativeEndian.Uint16(attrs[2:])
+		value := attrs[unix.SizeofRtAttr:size]
+		switch attrs = attrs[min((size+3)&^3, len(attrs)):]; kind {
 		case unix.RTA_OIF:
-			way = r.otherLink(binary.NativeEndian.Uint32(a.Value))
+			way = r.otherLink(binary.NativeEndian.Uint32(value))
 		case unix.RTA_ENCAP_TYPE:
 			way = "into a tunnel"
 		case unix.RTA_MULTIPATH:
-			for hops := a.Value; way == "" && len(hops) >= unix.SizeofRtNexthop; {
+			for hops := value; way == "" && len(hops) >= unix.SizeofRtNexthop; {
 				hop := nl.DeserializeRtNexthop(hops)
 				if way = r.otherLink(uint32(hop.Ifindex)); way == "" {
 					way = r.otherWay(hops[unix.SizeofRtNexthop:hop.RtNexthop.Len])

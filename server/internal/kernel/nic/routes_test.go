@@ -59,3 +59,21 @@ func TestOnlyARouteThatKeepsToTheLinkPasses(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkCheck(b *testing.B) {
+	host, router := netnstest.New(b), netnstest.New(b)
+	netnstest.Veth(host, "eth0", router, "eth0")
+	host.IP("addr add 10.0.0.9/24 dev eth0", "route add default via 10.0.0.1")
+	local, remote := netip.MustParseAddrPort("10.0.0.9:2000"), netip.MustParseAddrPort("10.8.0.1:80")
+	host.Do(func() error {
+		routes, err := OpenRoutes("eth0")
+		if err != nil {
+			return err
+		}
+		defer routes.Close()
+		for b.ReportAllocs(); err == nil && b.Loop(); {
+			err = routes.Check(local, remote, 1000)
+		}
+		return err
+	})
+}

@@ -213,7 +213,11 @@ func (c *conn) openGate() {
 func (z frozen) activate() {
 	z.Helper()
 	z.openGate()
-	z.must(z.on.Activate(z.server.fd, z.snap))
+	if z.snap.Resting() && !z.repairOnly { // so that both are tried
+		z.must(z.on.ActivateResting(z.server.fd, z.snap))
+	} else {
+		z.must(z.on.Activate(z.server.fd, z.snap))
+	}
 }
 
 func (z frozen) commit() {

@@ -113,8 +113,8 @@ func (h *Host) dumpState(s *socket, snap *Snapshot, i *info, o DumpOptions) {
 		unread = s.unreadSize(h.diag, snap)
 	}
 	snap.Receive = s.dumpReceiver(i, mem, win, unread)
-	// The kernel counts an ACK that the fence dropped as sent, and does not note when a FIN came.
-	snap.Receive.AckOwed = win.receiveStart != snap.receiveNext() || millis(i.Last_data_recv) < o.Fenced+longestACKDelay || snap.State.peerClosed()
+	// The kernel does not note when a FIN came.
+	snap.Receive.AckOwed = win.receiveStart != snap.receiveNext() || mayOweACK(millis(i.Last_data_recv), o.Fenced) || snap.State.peerClosed()
 	if s.err == nil && unread == 0 && holdsOutOfOrder(i, mem) {
 		snap.Receive.AckOwed = true // it tells the peer that the data is gone
 		if !o.Insist {
@@ -128,6 +128,9 @@ func (h *Host) dumpState(s *socket, snap *Snapshot, i *info, o DumpOptions) {
 		}
 	}
 }
+
+// mayOweACK is needed because the kernel counts an ACK that the fence dropped as sent.
+func mayOweACK(sinceData, fenced time.Duration) bool { return sinceData < fenced+longestACKDelay }
 
 // holdsOutOfOrder looks for receive memory that nothing else explains. So it
 // cannot see out-of-order data behind unread data.

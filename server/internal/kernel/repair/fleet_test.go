@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,19 +22,33 @@ type addressing struct {
 	name        string
 	client, vip netip.Addr
 	listen      netip.Addr
+	repairOnly  bool // no socket is born, as before Linux 6.9
 }
 
 var (
-	ipv4   = addressing{"IPv4", netip.MustParseAddr("10.1.0.2"), netip.MustParseAddr("10.0.0.1"), netip.IPv4Unspecified()}
-	ipv6   = addressing{"IPv6", netip.MustParseAddr("fd01::2"), netip.MustParseAddr("fd00::1"), netip.IPv6Unspecified()}
-	mapped = addressing{"mapped", ipv4.client, ipv4.vip, netip.IPv6Unspecified()}
+	ipv4   = addressing{"IPv4", netip.MustParseAddr("10.1.0.2"), netip.MustParseAddr("10.0.0.1"), netip.IPv4Unspecified(), false}
+	ipv6   = addressing{"IPv6", netip.MustParseAddr("fd01::2"), netip.MustParseAddr("fd00::1"), netip.IPv6Unspecified(), false}
+	mapped = addressing{"mapped", ipv4.client, ipv4.vip, netip.IPv6Unspecified(), false}
 )
+
+// addressings have each family both ways, where the kernel has both.
+var addressings = sync.OnceValue(func() []addressing {
+	if !kernelHasBirths() {
+		return []addressing{ipv4, ipv6, mapped}
+	}
+	return []addressing{ipv4, ipv6, mapped, ipv4.repaired(), ipv6.repaired()}
+})
+
+func (a addressing) repaired() addressing {
+	a.name, a.repairOnly = a.name+" repaired", true
+	return a
+}
 
 const servicePort = 7000
 
 func inEachFamily(t *testing.T, test func(*fleet)) {
 	t.Parallel()
-	for _, a := range []addressing{ipv4, ipv6, mapped} {
+	for _, a := range addressings() {
 		t.Run(a.name, func(t *testing.T) {
 			t.Parallel()
 			test(newFleet(t, a))
@@ -51,6 +66,7 @@ type fleet struct {
 }
 
 func newFleet(t testing.TB, a addressing) *fleet {
+	a.repairOnly = a.repairOnly || strings.HasPrefix(t.Name(), byRepairAlone)
 	f := &fleet{TB: t, addressing: a, clientNode: newNode(t, a.client)}
 	f.source, f.target = f.newGateway(), f.newGateway()
 	f.network = newNetwork(t, f.clientNode, f.source.node, f.target.node)
@@ -156,7 +172,9 @@ type gateway struct {
 func (f *fleet) newGateway() *gateway {
 	g := &gateway{node: newNode(f, f.vip)}
 	g.Do(func() (err error) {
-		g.Host, err = Open()
+		if g.Host, err = Open(); err == nil && !f.repairOnly {
+			err = startBirths(g.Host)
+		}
 		return err
 	})
 	f.Cleanup(func() { g.Close() })

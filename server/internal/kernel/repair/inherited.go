@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"bytes"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -14,7 +13,11 @@ type Inherited struct {
 
 	sendBuffer, receiveBuffer uint32
 	congestionControl         string
+	onDevice                  bool
 }
+
+// MayBeQuiet reports whether the listener's sockets can be read and ended with no descriptor. It is false if in is nil.
+func (in *Inherited) MayBeQuiet() bool { return in != nil && !in.onDevice }
 
 // ReadInherited returns nil if it cannot tell what a listener's sockets get.
 func (h *Host) ReadInherited(listener int) *Inherited {
@@ -24,7 +27,7 @@ func (h *Host) ReadInherited(listener int) *Inherited {
 	}
 	in := &Inherited{ipv4: s.changedOptions(h.ipv4.defaults), ipv6: s.changedOptions(h.ipv6.defaults)}
 	in.sendBuffer, in.receiveBuffer, in.congestionControl = s.get(soSndBuf), s.get(soRcvBuf), s.getString(tcpCongestion)
-	if s.err != nil {
+	if in.onDevice = s.get(soBoundDevice) != 0; s.err != nil {
 		return nil
 	}
 	return in
@@ -58,8 +61,4 @@ func (in *Inherited) Equal(other *Inherited) bool {
 	return in != nil && other != nil && sameOptions(in.ipv4, other.ipv4) && sameOptions(in.ipv6, other.ipv6)
 }
 
-func sameOptions(a, b []Option) bool {
-	return slices.EqualFunc(a, b, func(a, b Option) bool {
-		return a.Level == b.Level && a.Name == b.Name && bytes.Equal(a.Value, b.Value)
-	})
-}
+func sameOptions(a, b []Option) bool { return slices.EqualFunc(a, b, Option.equals) }

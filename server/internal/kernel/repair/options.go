@@ -15,12 +15,18 @@ type socketOption struct {
 	deadly bool
 	// An option that only tunes is dropped by a kernel that lacks it or its value.
 	tunes bool
+	// A heritable one passes from a listener to its sockets, on every kernel and whatever its settings.
+	heritable bool
 }
 
 const maxOptionSize = 16
 
 func intOption(level, name int, label string) socketOption {
 	return socketOption{sockopt: sockopt{level, name, label}, size: 4}
+}
+
+func heritableOption(level, name int, label string) socketOption {
+	return socketOption{sockopt: sockopt{level, name, label}, size: 4, heritable: true}
 }
 
 func tuningOption(name int, label string) socketOption {
@@ -46,7 +52,7 @@ var socketOptions = []socketOption{
 	intOption(unix.SOL_SOCKET, unix.SO_MARK, "SO_MARK"),
 	intOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT, "SO_RCVLOWAT"),
 	intOption(unix.SOL_SOCKET, unix.SO_OOBINLINE, "SO_OOBINLINE"),
-	intOption(unix.SOL_SOCKET, unix.SO_REUSEPORT, "SO_REUSEPORT"),
+	heritableOption(unix.SOL_SOCKET, unix.SO_REUSEPORT, "SO_REUSEPORT"),
 	intOption(unix.SOL_SOCKET, unix.SO_ZEROCOPY, "SO_ZEROCOPY"),
 	{sockopt: soPeekOff, size: 4},
 	{sockopt: soBufLock, size: 4},
@@ -55,10 +61,10 @@ var socketOptions = []socketOption{
 	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_RCVTIMEO_NEW, "SO_RCVTIMEO"}, size: 16},
 	{sockopt: sockopt{unix.SOL_SOCKET, unix.SO_SNDTIMEO_NEW, "SO_SNDTIMEO"}, size: 16},
 
-	intOption(unix.SOL_TCP, unix.TCP_NODELAY, "TCP_NODELAY"),
-	intOption(unix.SOL_TCP, unix.TCP_KEEPIDLE, "TCP_KEEPIDLE"),
-	intOption(unix.SOL_TCP, unix.TCP_KEEPINTVL, "TCP_KEEPINTVL"),
-	intOption(unix.SOL_TCP, unix.TCP_KEEPCNT, "TCP_KEEPCNT"),
+	heritableOption(unix.SOL_TCP, unix.TCP_NODELAY, "TCP_NODELAY"),
+	heritableOption(unix.SOL_TCP, unix.TCP_KEEPIDLE, "TCP_KEEPIDLE"),
+	heritableOption(unix.SOL_TCP, unix.TCP_KEEPINTVL, "TCP_KEEPINTVL"),
+	heritableOption(unix.SOL_TCP, unix.TCP_KEEPCNT, "TCP_KEEPCNT"),
 	intOption(unix.SOL_TCP, unix.TCP_LINGER2, "TCP_LINGER2"),
 	intOption(unix.SOL_TCP, unix.TCP_INQ, "TCP_INQ"),
 	tuningOption(unix.TCP_THIN_LINEAR_TIMEOUTS, "TCP_THIN_LINEAR_TIMEOUTS"),
@@ -115,11 +121,11 @@ func (s *socket) changedOptions(defaults []optionDefault) []Option {
 	return changed
 }
 
-// applyOptions sets all but the deadly ones.
-func (s *socket) applyOptions(options []Option) {
+// applyOptions sets all but the deadly ones, and those that a socket has if it was born.
+func (s *socket) applyOptions(options []Option, born bool) {
 	for _, o := range options {
 		switch known := o.known(); {
-		case known.deadly:
+		case known.deadly, known.heritable && born:
 		case known.tunes:
 			s.tryWrite(known.sockopt, o.Value)
 		default:
@@ -147,5 +153,9 @@ func (o Option) known() *socketOption {
 }
 
 func (o Option) is(s sockopt) bool { return int(o.Level) == s.level && int(o.Name) == s.name }
+
+func (o Option) equals(p Option) bool {
+	return o.Level == p.Level && o.Name == p.Name && bytes.Equal(o.Value, p.Value)
+}
 
 func (o Option) unknown() bool { return o.known() == nil }

@@ -13,9 +13,17 @@ const noThreshold = math.MaxInt32
 
 // dumpPath reads what the sender has learnt about the network.
 func (s *socket) dumpPath(i *info) Path {
+	p := i.path(s.getString(tcpCongestion))
+	if bulk := i.Notsent_bytes > 0 || i.Unacked >= minPrimedWindow; bulk && p.CongestionWindow > 0 && p.CongestionControl == "bbr" {
+		s.dumpBBR(&p, i)
+	}
+	return p
+}
+
+func (i *info) path(congestionControl string) Path {
 	p := Path{
 		RttMicros:         min(i.Rtt, uint32(maxRTT.Microseconds())),
-		CongestionControl: s.getString(tcpCongestion),
+		CongestionControl: congestionControl,
 		Mtu:               min(i.Pmtu, math.MaxUint16),
 	}
 	p.MinRttMicros = min(i.Min_rtt, p.RttMicros)
@@ -26,9 +34,6 @@ func (s *socket) dumpPath(i *info) Path {
 	p.CongestionWindow = min(i.Snd_cwnd, maxCongestionWindow)
 	// A sender that is recovering from a loss will come out at its threshold.
 	p.PastSlowStart = i.Snd_cwnd >= i.Snd_ssthresh || i.Ca_state != 0 && i.Snd_ssthresh < noThreshold
-	if bulk := i.Notsent_bytes > 0 || i.Unacked >= minPrimedWindow; bulk && p.CongestionControl == "bbr" {
-		s.dumpBBR(&p, i)
-	}
 	return p
 }
 

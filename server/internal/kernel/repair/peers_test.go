@@ -107,6 +107,23 @@ func TestCongestionStateIsPrimed(t *testing.T) {
 	})
 }
 
+// One ACK then does the work of two.
+func TestAWindowIsPrimedOnAPathWithOneRoundTrip(t *testing.T) {
+	inEachPeer(t, func(c *conn) {
+		for _, window := range []uint32{minPrimedWindow, 700} {
+			z := c.dump()
+			z.snap.Path = Path{RttMicros: 30e6, MinRttMicros: 30e6, CongestionWindow: window, CongestionControl: "cubic"}
+			z.restore()
+			i := c.server.info()
+			c.expect("congestion window", i.Snd_cwnd, window)
+			c.expectNear("round trip", i.Rtt, 30e6)
+			c.expectNear("minimum round trip", i.Min_rtt, 30e6)
+			z.activate()
+		}
+		c.forgetPath()
+	})
+}
+
 func TestCubicStaysOutOfSlowStart(t *testing.T) {
 	inEachPeer(t, func(c *conn) {
 		for _, window := range []uint32{2 * hystartACKs, 700} {

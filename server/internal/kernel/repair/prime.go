@@ -74,7 +74,7 @@ func (r *restorer) prime() {
 		// ACK that announces the window turns it on for the next.
 		r.acknowledge(start+1, 0)
 	}
-	if p.size > p.segment {
+	if p.size > p.segment && r.hasTwoRoundTrips() {
 		r.acknowledge(start+p.segment, path.RttMicros)
 		r.acknowledge(end, path.MinRttMicros)
 	} else {
@@ -88,6 +88,12 @@ func (r *restorer) prime() {
 		r.endSlowStart()
 	}
 	r.predictWindow()
+}
+
+// hasTwoRoundTrips reports whether the socket's clock can tell the usual one from the least.
+func (r *restorer) hasTwoRoundTrips() bool {
+	path, unit := &r.snap.Path, tick(r.host.withUnit(r.snap.Clock))
+	return micros(path.RttMicros)/unit != micros(path.MinRttMicros)/unit
 }
 
 // predictWindow forges a last ACK, with the window that the socket will be given. Header
@@ -106,14 +112,16 @@ func (r *restorer) predictWindow() {
 }
 
 // primingWindow is what the primer's ACKs announce. The kernel bounds its segments by half of the largest window
-// so far, and queued data is cut into them. With none, a window that bounds nothing will do, which saves [restorer.predictWindow] its ACK.
+// so far, but a window that bounds nothing will do, which saves [restorer.predictWindow] its ACK.
 func (r *restorer) primingWindow() uint16 {
-	send := &r.snap.Send
-	now := r.scaled(send.Window)
-	if len(send.Data) == 0 && !r.primer.window && uint32(now)<<r.snap.Negotiated.SendScale >= 2*r.snap.Negotiated.Mss {
-		return now
+	if r.windowBoundsNothing() {
+		return r.scaled(r.snap.Send.Window)
 	}
-	return max(r.scaled(send.MaxWindow), 1)
+	return max(r.scaled(r.snap.Send.MaxWindow), 1)
+}
+
+func (r *restorer) windowBoundsNothing() bool {
+	return uint32(r.scaled(r.snap.Send.Window))<<r.snap.Negotiated.SendScale >= 2*r.snap.Negotiated.Mss
 }
 
 // scaled returns a window as the peer would announce it.
@@ -139,9 +147,11 @@ func (r *restorer) primeRound(start, segments, rttMicros uint32) {
 	r.awaitPrimer()
 }
 
-// acknowledge forges an ACK that took rttMicros to come. Its window
+func (r *restorer) acknowledge(ack, rttMicros uint32) { r.inject(r.acknowledgement(ack, rttMicros)) }
+
+// acknowledgement is an ACK that took rttMicros to come. Its window
 // makes the kernel work out its segment size anew.
-func (r *restorer) acknowledge(ack, rttMicros uint32) {
+func (r *restorer) acknowledgement(ack, rttMicros uint32) segment {
 	seg := r.fromPeer(r.receiveStart(), ack)
 	seg.window = r.primingWindow()
 	if rttMicros > 0 {
@@ -149,7 +159,7 @@ func (r *restorer) acknowledge(ack, rttMicros uint32) {
 		seg.timestamped = true
 		seg.echo = r.clock - uint32(micros(rttMicros)/tick(r.clock))
 	}
-	r.inject(seg)
+	return seg
 }
 
 func (r *restorer) awaitPrimer() {

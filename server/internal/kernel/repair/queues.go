@@ -79,6 +79,9 @@ func (r *restorer) shutSendWindow(next uint32) {
 // unsent, the kernel would discard the peer's ACKs as premature.
 func (r *restorer) fillFlight() {
 	send := r.snap.Send
+	if r.born && r.snap.Queued() == 0 && r.snap.State == Established && r.snap.Receive.Urgent == nil {
+		return // no queue was ever selected
+	}
 	if send.Flight > 0 || send.FinSent {
 		r.set(tcpRepairQueue, sendQueue)
 		r.enqueue(send.Data[:send.Flight])

@@ -43,7 +43,11 @@ func TestAPeersWindowAtAMoveLimitsNoLaterSegment(t *testing.T) {
 			open := z.snap.Send.Window
 			z.snap.Send.Window, z.snap.Send.MaxWindow = halfSegments*z.snap.Negotiated.Mss/2, open
 			z.snap.Path.CongestionWindow = 0 // as if it had been idle
+			born := c.other.Born()
 			z.commit()
+			if halfSegments < 4 { // the harm of such a birth shows only on some runs
+				c.expect("births with a window that bounds a segment", c.on.Born()-born, uint64(0))
+			}
 			c.expect("the segment size", c.server.info().Snd_mss, size)
 			c.transfer(c.server, c.client, 100)
 			c.eventually("an ACK", func() bool { return c.server.unacknowledged() == 0 })

@@ -51,7 +51,7 @@ func (c *Conn) aim(local, remote netip.AddrPort) (req request, found reply, err 
 
 // destroyApart leaves c free for other calls, unless the process has no descriptor to spare.
 func (c *Conn) destroyApart(req request) error {
-	apart, err := openForLookups()
+	apart, err := OpenForLookups()
 	if err != nil {
 		return c.destroy(req)
 	}

@@ -58,7 +58,7 @@ func (c *Conn) list(states uint32, afterDatagram func()) (all []Socket, _ error)
 		}
 		all = append(all, sockets...)
 	}
-	return all, nil
+	return slices.DeleteFunc(all, func(s Socket) bool { return s.State == None }), nil
 }
 
 func (c *Conn) listFamily(req request, afterDatagram func()) ([]Socket, error) {

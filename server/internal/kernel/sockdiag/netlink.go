@@ -23,7 +23,7 @@ type Conn struct {
 
 // Open connects to the kernel.
 func Open() (*Conn, error) {
-	c, err := openForLookups()
+	c, err := OpenForLookups()
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,8 @@ func Open() (*Conn, error) {
 	return c, nil
 }
 
-func openForLookups() (*Conn, error) {
+// OpenForLookups returns a Conn that takes one descriptor where [Open] takes five. It cannot [Conn.List], which needs the rest.
+func OpenForLookups() (*Conn, error) {
 	socket, err := nl.Subscribe(unix.NETLINK_SOCK_DIAG) // to no group
 	if err != nil {
 		return nil, fmt.Errorf("opening sock_diag (the kernel needs CONFIG_INET_DIAG): %w", err)

@@ -4,6 +4,7 @@ package tick
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -21,11 +22,28 @@ func until(now, period time.Duration) time.Duration { return (now + period).Roun
 // Within returns the time to the very next multiple, for a job that may come early but not late.
 func Within(period time.Duration) time.Duration { return period - elapsed()%period }
 
+type leadKey struct{}
+
+// Apart is for one of many daemons in a process. Its [Wait] and [WithinFor] keep their own time, as on a host of its own.
+func Apart(ctx context.Context) context.Context {
+	return context.WithValue(ctx, leadKey{}, rand.N(time.Hour))
+}
+
+func elapsedFor(ctx context.Context) time.Duration {
+	lead, _ := ctx.Value(leadKey{}).(time.Duration)
+	return elapsed() + lead
+}
+
+// WithinFor is [Within] for the daemon of ctx.
+func WithinFor(ctx context.Context, period time.Duration) time.Duration {
+	return period - elapsedFor(ctx)%period
+}
+
 // Wait waits for as long as [Until] says, and reports whether ctx is still alive.
 func Wait(ctx context.Context, period time.Duration) bool {
 	select {
 	case <-ctx.Done():
-	case <-time.After(Until(period)):
+	case <-time.After(until(elapsedFor(ctx), period)):
 	}
 	return ctx.Err() == nil
 }

@@ -17,7 +17,8 @@ import (
 // An Overview is all that 'relay status' shows.
 type Overview struct {
 	Status
-	Fronts []FrontStatus `json:"fronts"`
+	Fronts    []FrontStatus    `json:"fronts"`
+	Listeners []ListenerStatus `json:"listeners,omitempty"` // of relay-edge
 	// Problems are those of the fleet as a whole, each with its remedy.
 	Problems []string    `json:"problems,omitempty"`
 	Roll     *RollStatus `json:"roll,omitempty"` // if one has not ended
@@ -73,6 +74,7 @@ func (c *Client) Overview(ctx context.Context) (o Overview, err error) {
 		})
 	}
 	o.Status = c.statusOf(ctx, m)
+	o.Listeners = c.listeners(ctx, o.Gateways)
 	asking.Wait()
 	slices.SortStableFunc(o.Fronts, func(a, b FrontStatus) int { return shorterFirst(a.Name, b.Name) })
 	return o, nil

@@ -33,6 +33,8 @@ type Location struct {
 	Exists bool   `json:"exists"` // the connection is open, or opening
 	Socket string `json:"socket"` // "none", "syn-recv", "connected" or "time-wait"
 	Worker int    `json:"worker_pid,omitempty"`
+
+	Backends []string `json:"backends,omitempty"` // to which a proxy has connected it
 }
 
 // settlePatience is how long Where waits out handoffs.
@@ -167,7 +169,7 @@ func (c *Client) locate(ctx context.Context, census placement.Census, f steering
 		}
 	}
 	l.Socket, l.Worker, l.StaysBecause = w.Socket, int(w.WorkerPid), w.StaysBecause.GetText()
-	l.Exists = w.Exists
+	l.Exists, l.Backends = w.Exists, w.Backends
 	return l, nil
 }
 

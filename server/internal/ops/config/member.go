@@ -12,6 +12,7 @@ type StoreMember struct {
 	Name       string
 	Zone       string
 	Addr       netip.Addr
+	Listen     netip.Addr
 	Members    map[string]netip.Addr
 	Exposed    []netip.Prefix
 	CertDir    string

@@ -119,6 +119,7 @@ var checks = []check{
 	{"buckets", []Role{Gateway, Operator}, []string{"fleet"}, (*exam).checkBuckets},
 	{"pings", datapaths, []string{"fleet", "address", "privileges"}, (*exam).checkPings},
 	{"mtu", datapaths, []string{"pings", "link"}, (*exam).checkMTU},
+	{"merging", gateways, []string{"link", "fleet"}, (*exam).checkMerging},
 	{"lease", gateways, []string{"fleet"}, (*exam).checkLease},
 	{"legs", gateways, []string{"fleet", "link"}, (*exam).checkLegRoutes},
 	{"servers", gateways, []string{"fleet"}, (*exam).checkServers},

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -38,7 +39,25 @@ func (e *exam) checkSysctls() Finding {
 	if len(faults) > 0 {
 		return fail(strings.Join(faults, "; "), "sysctl -w "+strings.Join(settings, " ")+", and the same in /etc/sysctl.d")
 	}
+	if most := sendBufferLimit(); most < leastSendBuffer {
+		return warn(fmt.Sprintf("net.core.wmem_max is %d, so a worker that crashes may lose what it has written to a slow client", most),
+			"sysctl -w net.core.wmem_max=33554432, and the same in /etc/sysctl.d; then restart the workers")
+	}
 	return ok("they are as a %s needs them", e.Role)
+}
+
+// leastSendBuffer, which Linux doubles, has room for a full socket and the library's largest backlog.
+const leastSendBuffer = 8 << 20
+
+// sendBufferLimit has no fault to find outside the first network namespace, which alone can change it.
+func sendBufferLimit() int {
+	const name = "net/core/wmem_max"
+	value, _ := readSysctl(name)
+	most, err := strconv.Atoi(value)
+	if info, statErr := os.Stat(filepath.Join(sysctlRoot, name)); err != nil || statErr != nil || info.Mode()&0o200 == 0 {
+		return leastSendBuffer
+	}
+	return most
 }
 
 func readSysctl(name string) (string, error) {

@@ -61,6 +61,8 @@ func (k *kernel) Restore(snap *repair.Snapshot, _ time.Duration) (int, error) {
 	return k.open(&socket{flow: steering.NewFlow(remote, local), unsent: snap.Send.Data, state: dormant}), nil
 }
 
+func (*kernel) Born() uint64 { return 0 }
+
 func (k *kernel) Activate(fd int, _ *repair.Snapshot) error {
 	flow := k.peek(fd).flow
 	for _, other := range k.machine.gateway.fleet.Gateways {
@@ -70,6 +72,8 @@ func (k *kernel) Activate(fd int, _ *repair.Snapshot) error {
 	}
 	return k.wake(fd)
 }
+
+func (k *kernel) ActivateResting(fd int, s *repair.Snapshot) error { return k.Activate(fd, s) }
 
 func (k *kernel) wake(fd int) error {
 	unlock := k.lock()

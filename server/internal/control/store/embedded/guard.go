@@ -37,6 +37,7 @@ type guard struct {
 	callers  sync.Map // a socket's name to its *x509.Certificate
 	server   atomic.Pointer[etcdserver.EtcdServer]
 	refusals rate.Sometimes
+	watches  atomic.Int64 // see gather.go
 
 	heeding sync.Mutex
 	heeded  store.Stamp // of the members, when the rules were last read
@@ -72,9 +73,17 @@ func (g *guard) options() []grpc.ServerOption {
 		if _, err := g.admit(stream.Context(), info.FullMethod); err != nil {
 			return err
 		}
-		return handle(server, stream)
+		if info.FullMethod != pb.Watch_Watch_FullMethodName {
+			return handle(server, stream)
+		}
+		gathering := &gatherer{ServerStream: stream, watches: &g.watches}
+		defer gathering.end()
+		return handle(server, gathering)
 	}
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(g.call), grpc.ChainStreamInterceptor(stream)}
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(g.call), grpc.ChainStreamInterceptor(stream),
+		grpc.StaticStreamWindowSize(store.Window), grpc.StaticConnWindowSize(store.Window),
+	}
 }
 
 // admit returns the caller's certificate, if its writes must be checked.

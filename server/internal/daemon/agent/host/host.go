@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/kernel/peek"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 )
@@ -35,6 +36,7 @@ type Host struct {
 	Gate        Gate
 	Table       SocketTable
 	Repair      Repair
+	Quiet       Quiet // nil if the kernel does not allow it
 	Descriptors Descriptors
 	Workers     Workers
 	Egress      Egress
@@ -176,7 +178,7 @@ type SocketTable interface {
 	Abstracts() ([]sockdiag.Abstract, error)
 	// Runs reports whether a process may still hold sockets. It errs towards yes.
 	Runs(pid int) bool
-	// ChooseByBucket has all of a bucket's new connections go to one of the listeners that share fd's port.
+	// ChooseByBucket has all of a bucket's new connections go to one of the listeners that share fd's address.
 	ChooseByBucket(fd int, port uint16) error
 }
 
@@ -195,11 +197,20 @@ type Repair interface {
 	Frozen(fd int) bool
 	Thaw(fd int) error
 	Restore(s *repair.Snapshot, age time.Duration) (fd int, err error)
+	Born() uint64
 	Activate(fd int, s *repair.Snapshot) error
+	ActivateResting(fd int, s *repair.Snapshot) error
 	Discard(fd int) error
 	Prompt(o steering.Opening, now time.Duration)
 	Poke(local, remote netip.AddrPort)
 	RepeatSYN(local, remote netip.AddrPort, seq uint32) error
+}
+
+// Quiet reads sockets where they are, as packages peek and repair do. Any goroutine may use it, and no call waits for a socket.
+type Quiet interface {
+	Read(sockets []peek.Socket, mark uint64) error
+	DumpQuiet(*repair.Snapshot, *peek.Socket, repair.QuietOptions)
+	ThawQuiet(*peek.Socket)
 }
 
 // Descriptors are the plain system calls on a socket.
@@ -221,7 +232,7 @@ type Descriptors interface {
 	// Owner is the user who made or accepted the socket, or was given it by Chown.
 	Owner(fd int) (uid uint32)
 	// GivenUp reports whether an agent has discarded the socket, destroyed it while it was frozen, or committed it
-	// in that handoff. Its connection may then live elsewhere. It leaves the socket's error alone, and never waits.
+	// in that handoff. One that the handoff read in place counts as frozen. Its connection may then live elsewhere. It leaves the socket's error alone, and never waits.
 	GivenUp(fd int, id handoff.ID) bool
 	// These notes are for GivenUp, in this agent or a later one, and name sockets by their cookies. NoteGivenUp also fences the socket for good.
 	NoteGivenUp(cookie uint64) error

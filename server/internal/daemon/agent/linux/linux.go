@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/internal/kernel/nic"
+	"github.com/tidewater/relay/server/internal/kernel/peek"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
@@ -112,6 +113,11 @@ func (m machine) Open(layout steering.Layout) (_ *host.Host, err error) {
 	}
 	hold := keepHold(supervisor, gate.HoldDevice())
 	opened = append(opened, gate, hold)
+	reader, err := peek.Open(gate.PinDir())
+	if err != nil {
+		return nil, err
+	}
+	opened = append(opened, reader)
 	freed := &freedWatcher{gate: gate}
 	opened = append(opened, freed)
 	if left, _ := gate.Unclosed(); gate.NotesSockets() || len(left) > 0 {
@@ -130,6 +136,7 @@ func (m machine) Open(layout steering.Layout) (_ *host.Host, err error) {
 	} else if err != nil {
 		m.Log.Warn("only root may run workers here; for other users, mount cgroup v2 and restart the agent", "error", err)
 	}
+	opened = append(opened, startBirths(repairer, gate, m.Log))
 	if err := announce.MakeLocal(layout.VIPs, layout.Egress...); err != nil {
 		return nil, err
 	}
@@ -145,7 +152,8 @@ func (m machine) Open(layout steering.Layout) (_ *host.Host, err error) {
 	opened = append(opened, workers)
 	return &host.Host{
 		Boot: boot, RoutesFile: m.Socket + ".routes",
-		Gate: linuxGate{gate, hold, freed}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate, legs}, Descriptors: linuxDescriptors{namespace, gate},
+		Gate: linuxGate{gate, hold, freed}, Table: linuxTable{table, gate}, Repair: linuxRepair{repairer, gate, legs}, Descriptors: linuxDescriptors{namespace, gate, reader},
+		Quiet:   quietSockets(reader, repairer, legs, m.Log),
 		Workers: linuxWorkers{workers}, Egress: linuxEgress{repairer, legs}, Fleet: fleet, Unprivileged: firstUnprivilegedPort(), Addrs: nic.Addrs, Close: closeAll,
 		Keep: func(ctx context.Context) { announce.KeepLocal(ctx, layout.VIPs, layout.Egress, m.Log) },
 		Ping: func(ctx context.Context, fronts []netip.Addr) ([]netip.Addr, error) {

@@ -32,8 +32,10 @@ func (d linuxDescriptors) NoteLeftBehind(id handoff.ID, cookie uint64) error {
 func (d linuxDescriptors) GivenUp(fd int, id handoff.ID) bool {
 	cookie, _ := d.Cookie(fd) // zero is no socket's
 	noted := d.gate.WasDestroyed
-	return repair.Discarded(fd) || repair.Frozen(fd) &&
-		(noted(cookie) || noted(noteKey(id, 0)) && !noted(noteKey(id, cookie)) && hasEnded(fd))
+	destroyed, committed := noted(cookie), noted(noteKey(id, 0)) && !noted(noteKey(id, cookie))
+	dumped := repair.Frozen(fd) || d.peeks.Marked(fd, uint64(id))
+	// The marks go if the gate's pins are removed, and both notes are then made again.
+	return repair.Discarded(fd) || destroyed && committed || dumped && (destroyed || committed && hasEnded(fd))
 }
 
 func hasEnded(fd int) bool {

@@ -3,7 +3,6 @@ package linux
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tidewater/relay/internal/nolinger"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
+	"github.com/tidewater/relay/server/internal/kernel/peek"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 	"github.com/tidewater/relay/server/internal/kernel/reuseport"
 	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
@@ -58,12 +58,26 @@ var choosing [1 << 16]sync.Mutex
 func (t linuxTable) ChooseByBucket(fd int, port uint16) error {
 	choosing[port].Lock()
 	defer choosing[port].Unlock()
-	ports, err := t.Listeners()
+	n, err := t.countSharers(fd)
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(ports, func(_ uint32, p uint16) bool { return p != port })
-	return reuseport.ChooseByHash(fd, len(ports)) // which the gate has made of the bucket
+	return reuseport.ChooseByHash(fd, n) // which the gate has made of the bucket
+}
+
+// countSharers counts the listeners that have fd's address. Those at another VIP of its port share other clients.
+func (t linuxTable) countSharers(fd int) (n int, _ error) {
+	own, _, err := linuxDescriptors{}.ListenerAddr(fd)
+	if err != nil {
+		return 0, err
+	}
+	all, err := t.ListenerAddrs()
+	for _, addr := range all {
+		if addr.Port() == own.Port() && addr.Addr().Unmap() == own.Addr() {
+			n++
+		}
+	}
+	return n, err
 }
 
 type linuxRepair struct {
@@ -83,6 +97,7 @@ func (linuxRepair) Ends(fd int) (local, remote netip.AddrPort, err error) { retu
 type linuxDescriptors struct {
 	namespace uint64 // the cookie of the agent's own
 	gate      *datapath.Gate
+	peeks     *peek.Reader
 }
 
 func (linuxDescriptors) Cookie(fd int) (uint64, error) {

@@ -19,10 +19,10 @@ const seldom, often = time.Second, 50 * time.Millisecond
 func (p *Publisher) resetWaiters(ctx context.Context, resetter *failover.Resetter) {
 	var seen *fleet.Members
 	for pause := seldom; p.members.Await(ctx, seen, pause); {
-		seen = p.members.All()
-		resetter.See(*seen)
 		began := host.Now()
 		waiters, err := p.gate.Waiters()
+		seen = p.members.All() // after those, so that it has any death which ended their buckets' quiet
+		resetter.See(*seen)
 		due := resetter.Due(began, waiters)
 		if err := errors.Join(err, p.gate.Reset(due)); err != nil {
 			p.log.Error("could not reset a dead gateway's clients; each is reset when it next sends", "error", err)

@@ -22,7 +22,7 @@ type Config struct {
 	Zone     string
 	Addr     netip.Addr
 	StateDir string
-	Store    *store.Store
+	Store    store.Ordinary
 	Log      *slog.Logger
 }
 

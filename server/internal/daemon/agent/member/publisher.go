@@ -25,7 +25,7 @@ type Publisher struct {
 	zone    string
 	self    steering.Peer
 	buckets uint32
-	store   *store.Store
+	store   store.Ordinary
 	gate    host.Gate
 	ready   func()
 	oldDisk func()

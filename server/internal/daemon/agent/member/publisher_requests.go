@@ -23,9 +23,9 @@ func (p *Publisher) perform(ctx context.Context, request failover.Request) (answ
 	case failover.Review:
 		answer, err = p.asker.Ask(ctx, *p.members.All(), r)
 	case failover.Acknowledge:
-		err = p.registration.Store().Acknowledge(ctx, r.Owner, p.self, p.buckets)
+		err = p.registration.Acknowledge(ctx, r.Owner, p.buckets)
 	case failover.DropCommits:
-		err = p.registration.Store().DropCommits(ctx, r.Commits)
+		err = p.registration.DropCommits(ctx, r.Commits)
 	default:
 		err = fmt.Errorf("no way to perform %T", request)
 	}
@@ -45,11 +45,11 @@ func (p *Publisher) join(ctx context.Context, j failover.Join) (failover.Input, 
 	if _, err := p.remind(ctx); err != nil {
 		return nil, err
 	}
-	joinRequest := store.JoinRequest{Name: p.name, Zone: p.zone, Self: p.self, Buckets: p.buckets, Unleased: !p.gate.Leased()}
+	joinRequest := store.JoinRequest{Generation: store.Generation(j.Generation), Name: p.name, Zone: p.zone, Self: p.self, Buckets: p.buckets, Unleased: !p.gate.Leased()}
 	if m := p.memory.Read(); m.Joined == p.self {
 		joinRequest.Remembered = &store.Records{Mode: m.Mode, Holdings: j.Holdings}
 	}
-	registration, err := p.store.In(store.Generation(j.Generation)).Join(ctx, joinRequest)
+	registration, err := p.store.Join(ctx, joinRequest)
 	if err != nil {
 		return nil, err
 	}

@@ -32,8 +32,11 @@ func (c Config) ForgetIncarnation() {
 	_ = os.Remove(c.lifePath()) // the store may have lost the death; if the note stays, a front retires the gate again
 }
 
+// ReadCensus is for a gateway that has lost its pins. It has yet to learn which planner to ask.
+type ReadCensus func(ctx context.Context, buckets uint32) (c placement.Census, revision int64, err error)
+
 // Resume gives a new gate the incarnation that this boot had before, if that is safe. It then returns errNewIncarnation.
-func Resume(ctx context.Context, c Config, h *host.Host, m Memo) error {
+func Resume(ctx context.Context, c Config, h *host.Host, m Memo, read ReadCensus) error {
 	var was lifeNote
 	if text, err := os.ReadFile(c.lifePath()); err == nil {
 		_ = json.Unmarshal(text, &was) // only a crash tears it, and so it is of another boot
@@ -43,7 +46,7 @@ func Resume(ctx context.Context, c Config, h *host.Host, m Memo) error {
 		return nil
 	}
 	if was.Boot == is.Boot && (!m.Joined.Addr.IsValid() || m.Joined.Incarnation == was.Incarnation) { // a crash may have cut this short
-		census, err := awaitCensus(ctx, c, m.Layout.Buckets)
+		census, err := awaitCensus(ctx, c, read, m.Layout.Buckets)
 		if err = cmp.Or(err, h.Gate.Clear()); err != nil { // a crash may have left half of the routes
 			return err
 		}
@@ -74,9 +77,9 @@ func Resume(ctx context.Context, c Config, h *host.Host, m Memo) error {
 }
 
 // awaitCensus waits for the store, without which a new gate has no members anyway. One that is being restored gives an empty census.
-func awaitCensus(ctx context.Context, c Config, buckets uint32) (placement.Census, error) {
+func awaitCensus(ctx context.Context, c Config, read ReadCensus, buckets uint32) (placement.Census, error) {
 	for {
-		census, _, err := c.Store.Census(ctx, buckets)
+		census, _, err := read(ctx, buckets)
 		if err == nil {
 			return census, nil
 		} else if errors.Is(err, store.ErrRestoring) {

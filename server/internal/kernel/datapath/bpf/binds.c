@@ -1,8 +1,9 @@
 // A socket in repair mode may be bound to any port, even one that another user listens on,
-// and nothing unbinds it. So no socket that a worker has lent may be bound again.
+// and nothing unbinds it. So no socket that a worker has lent may be bound again, and none that was born.
 //
 // These programs see every bind in their cgroup, and allow all the others. That of timers/timeouts.h is attached with them.
 
+#include "handoff/born.h"
 #include "host/ports.h"
 #include "host/unclosed_maps.h"
 #include "timers/timeouts.h"
@@ -20,7 +21,10 @@ struct {
 	__type(value, __u8);
 } lent SEC(".maps");
 
-static __always_inline int judge(struct bpf_sock *sk) { return bpf_sk_storage_get(&lent, sk, 0, 0) ? REFUSE : ALLOW; }
+static __always_inline int judge(struct bpf_sock *sk)
+{
+	return bpf_sk_storage_get(&lent, sk, 0, 0) || bpf_sk_storage_get(&born, sk, 0, 0) ? REFUSE : ALLOW;
+}
 
 // after_bind runs under the socket's lock, so it catches a bind that began before the socket was lent.
 // It also tells the gate whose a new listener is, in case no agent runs: see listeners.h.

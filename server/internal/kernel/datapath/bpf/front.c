@@ -11,6 +11,7 @@
 #include "failover/ward.h"
 #include "host/forgery.h"
 #include "routers/health.h"
+#include "routers/last_hops.h"
 #include "routers/rival.h"
 #include "packet/too_big.h"
 #include "liveness/clocks.h"
@@ -71,6 +72,8 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow, const struct tc
 
 	if (route_kind(route) != FORWARD)
 		return counted(DROP_NO_OWNER, DROP);
+	__u64 now = bpf_ktime_get_boot_ns();
+	note_last_hop(skb, flow, now);
 	note_orphan(skb, flow, tcp, route);
 	if (!fits_tunnel(skb))
 		return counted(DROP_OVER_MTU, answer_too_big(skb));
@@ -79,9 +82,8 @@ INLINE int steer(struct __sk_buff *skb, const struct flow *flow, const struct tc
 	if (!encapsulate(skb, &t, hash))
 		return counted(DROP_REWRITE_FAILED, DROP);
 	t.hops = !vouches(bpf_htonl(route_peer(route)), 0); // only a packet with none keeps a lease alive
-	if (!address_to(skb, &t, route_peer(route), route_epoch(route), 0))
+	if (!address_to(skb, &t, route_peer(route), route_epoch(route), 0, hash, is_mapped(&flow->service) ? NEXT_IPV4 : NEXT_IPV6))
 		return counted(DROP_REWRITE_FAILED, DROP);
-	__u64 now = bpf_ktime_get_boot_ns();
 	if (note_routed(now))
 		note_service(flow);
 	plan_question(skb, now);

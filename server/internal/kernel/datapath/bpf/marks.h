@@ -24,13 +24,18 @@
 #define MARK_NUDGE_TALLIED 0x524c4200 // and its place
 #define MARK_SIDE_COPY 0x524c4300 // and the place of a holder
 
+// A tunnelled packet that the gate has unsealed before, and that comes back from the hold or from being cut.
+#define MARK_UNSEALED 0x524c1002
+
 // A packet on its way to gate_egress.
 #define MARK_UNCOUNTED 0x524c5903
 #define MARK_CLEARED 0x524c5904
-#define MARK_DIAL 0x524c5905 // datapath.MarkDial
-#define MARK_SEARCH 0x524c5906
 #define MARK_PROVEN 0x524c5907 // a reset that was kept: see failover/resets.h
-#define MARK_TRIAL 0x524c5910
-#define MARK_MARKER 0x524c5911
 #define MARK_KEEP_PROMPT 0x524c5940
 #define MARK_CHALLENGE 0x524c6000 // and its ending
+
+// The agent's sockets set these, so the firewall sees them. They have none of kube-proxy's bits, 0xc000, by which it masquerades or drops.
+#define MARK_DIAL 0x524c1005 // datapath.MarkDial
+#define MARK_SEARCH 0x524c1006
+#define MARK_TRIAL 0x524c1010
+#define MARK_MARKER 0x524c1011

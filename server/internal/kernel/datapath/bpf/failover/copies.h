@@ -13,23 +13,28 @@ INLINE bool came_as_copy(const struct arrival *a) { return (bpf_ntohs(a->tunnel.
 
 INLINE bool is_copy(const struct arrival *a) { return came_as_copy(a) && !a->by.by_flow; }
 
-// can_only_be_holders is false if a third gateway may have the connection: another holder, or this one's own successor.
-INLINE bool can_only_be_holders(const struct arrival *a)
+// note_if_only_holders makes no note if a gateway that it cannot name may have the connection: a third holder, or this one's own successor.
+INLINE void note_if_only_holders(struct __sk_buff *skb, struct arrival *a)
 {
-	return !came_as_copy(a) && !holder_at(a->by.bucket, a->by.route, 0) && had_proof_lately();
+	if (came_as_copy(a) || !had_proof_lately())
+		return;
+	__u32 other = other_holder(a->by.bucket, a->by.route);
+	if (other != MANY_HOLDERS)
+		note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route, other);
 }
 
 // seek_signs looks for a client's answer to the last question, and puts the next in the tunnel.
 INLINE void seek_signs(struct __sk_buff *skb, struct arrival *a)
 {
-	bool repeats = note_progress(&a->flow, &a->tcp, a->by.route);
+	struct flow *flow = ON_STACK(a->flow);
+	bool repeats = note_progress(flow, &a->tcp, a->by.route);
 	struct network n = {};
 	__u32 seq = 0;
 	__be16 tally = 0;
 	if (read_duplicate(skb, a->type, &a->tcp, &seq))
-		note_duplicate(&a->flow, a->by.hash, a->by.route, seq);
+		note_duplicate(flow, a->by.hash, a->by.route, seq);
 	else if (repeats && !seq && is_bare_ack(skb, a->type, &a->tcp, &n)) // any SACK block sets seq
-		tally = note_repeat(&a->flow, a->tcp.window, a->by.route);
+		tally = note_repeat(flow, a->tcp.window, a->by.route);
 	a->tunnel.question = tally ? tally : nonce_for(a->by.route);
 }
 
@@ -40,7 +45,7 @@ INLINE void watch_straggler(struct __sk_buff *skb, struct arrival *a)
 	if (came_as_copy(a))
 		return;
 	if (had_proof_lately())
-		note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route);
+		note_waiter(skb, ON_STACK(a->flow), a->type, &a->tcp, a->by.route, 0);
 	seek_signs(skb, a);
 }
 
@@ -51,8 +56,7 @@ INLINE int send_copy(struct __sk_buff *skb, struct arrival *a, bool refused)
 	mark_if_refused(&a->tunnel, a->by.hash, &a->tcp, refused);
 	if (write_tunnel(skb, &a->tunnel)) // so that side copies have that mark too
 		plan_side_copy(skb, a->by.bucket, a->by.route, 0);
-	if (can_only_be_holders(a))
-		note_waiter(skb, &a->flow, a->type, &a->tcp, a->by.route);
+	note_if_only_holders(skb, a);
 	seek_signs(skb, a);
 	return send_on(skb, a, route_peer(a->by.route), route_epoch(a->by.route), SLOT_COPY, COPIED);
 }

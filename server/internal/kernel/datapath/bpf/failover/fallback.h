@@ -3,7 +3,7 @@
 // every copy that is not for a straggler, so a wrong guess costs only a packet.
 #pragma once
 
-#include "../packet/tunnel.h"
+#include "../packet/seal.h"
 
 #define MAX_FALLBACKS 3
 #define MARK_FALLBACK 0x524c5921 // and the next two, by the place of a holder
@@ -46,7 +46,7 @@ INLINE int send_fallback(struct __sk_buff *skb)
 	if (!holder || !encapsulate(skb, &t, hash))
 		return DROP;
 	t.hops = 1; // it keeps no lease alive
-	if (!address_to(skb, &t, holder, 0, SLOT_COPY))
+	if (!address_to(skb, &t, holder, 0, SLOT_COPY, hash, NEXT_NONE))
 		return DROP;
 	return holder == settings.addr ? PASS : send_out(t.ip.daddr);
 }

@@ -6,6 +6,7 @@
 #include "../liveness/lease.h"
 #include "../handoff/ended.h"
 #include "../handoff/probes.h"
+#include "../packet/seal.h"
 #include "successor.h"
 
 #define RESET_KEPT_FOR (2000 * MILLISECOND)
@@ -129,7 +130,7 @@ struct passed_reset {
 };
 
 // pass_reset turns a clone of a heartbeat into that. Only a bucket's owner can know that a tuple has no socket.
-INLINE int pass_reset(struct __sk_buff *skb, const struct kept_probe *kept, __u64 left, __u32 owner)
+INLINE int pass_reset(struct __sk_buff *skb, const struct kept_probe *kept, __u64 left, __u32 owner, __u64 hash)
 {
 	struct passed_reset r = {.seq = kept->header.tcp.seq, .flow = kept->flow, .milliseconds = bpf_htonl((left < RESET_KEPT_FOR ? left : RESET_KEPT_FOR) / MILLISECOND)};
 	struct tunnel t = {};
@@ -140,16 +141,18 @@ INLINE int pass_reset(struct __sk_buff *skb, const struct kept_probe *kept, __u6
 	t.ip.tot_len = bpf_htons(sizeof(t) + sizeof(r));
 	t.udp.len = bpf_htons(sizeof(t) + sizeof(r) - sizeof(t.ip));
 	bpf_skb_change_tail(skb, INNER_OFFSET + sizeof(r), 0);
-	if (bpf_skb_store_bytes(skb, INNER_OFFSET, &r, sizeof(r), 0) || !address_to(skb, &t, owner, 0, SLOT_COPY))
+	if (bpf_skb_store_bytes(skb, INNER_OFFSET, &r, sizeof(r), 0) || !address_to(skb, &t, owner, 0, SLOT_COPY, hash, NEXT_NONE))
 		return DROP;
 	return send_out(t.ip.daddr);
 }
 
 // take_reset reports whether a member's tunnelled frame was a passed_reset. It is kept like one of this gate's own.
-INLINE bool take_reset(struct __sk_buff *skb)
+INLINE bool take_reset(struct __sk_buff *skb, struct tunnel *t)
 {
 	struct passed_reset r = {};
 	if (bpf_skb_load_bytes(skb, INNER_OFFSET, &r, sizeof(r)) || r.zero || !r.milliseconds || bpf_ntohl(r.milliseconds) > RESET_KEPT_FOR / MILLISECOND)
+		return false;
+	if (!unseal(t, flow_hash(&r.flow)))
 		return false;
 	if (bpf_ntohl(r.milliseconds) > HOP_COSTS_MS) {
 		queue_reset(&r.flow, r.seq, bpf_ntohl(r.milliseconds) - HOP_COSTS_MS, BPF_TCP_CLOSE);
@@ -165,7 +168,8 @@ STEP send_kept_reset(struct __sk_buff *skb)
 	if (!was && bpf_map_pop_elem(&kept_resets, &kept))
 		return DROP;
 	__s64 left = kept.until - bpf_ktime_get_boot_ns();
-	route_t bucket = bucket_route(flow_hash(&kept.flow));
+	__u64 hash = flow_hash(&kept.flow);
+	route_t bucket = bucket_route(hash);
 	if (left > 0 && route_kind(bucket) == IN_HANDOFF && !knows_every_tuple(bucket)) {
 		// It goes to the back. Once the whole queue has come round, the next heartbeat goes on.
 		__u32 turn = (bpf_ktime_get_boot_ns() >> 27) + 1, last_turn = kept.header.timestamps[LAST_TURN];
@@ -180,7 +184,7 @@ STEP send_kept_reset(struct __sk_buff *skb)
 	if (left < (__s64)MILLISECOND)
 		return DROP;
 	if (route_kind(bucket) == FORWARD || route_kind(bucket) == CEDED)
-		return pass_reset(skb, &kept, left, route_peer(bucket));
+		return pass_reset(skb, &kept, left, route_peer(bucket), hash);
 	// The route comes before the socket, as for a client's packet. The fences may be much later, after a wait for a neighbour.
 	if (!knows_every_tuple(bucket) || trie_find(&flows, kept.flow) || ended_at(&kept.flow, bpf_ntohl(kept.header.tcp.seq)))
 		return DROP;

@@ -27,6 +27,21 @@ INLINE __u32 holder_at(__u32 bucket, route_t route, __u32 place)
 	return h->addr[place & (MAX_COPIES - 1)];
 }
 
+#define MANY_HOLDERS 0xffffffff
+
+// other_holder returns the one besides the route's, zero if there is none, or MANY_HOLDERS. It is global, to spare the verifier.
+__noinline __u32 other_holder(__u32 bucket, route_t route)
+{
+	struct holders *h = trie_find(&holders, bucket);
+	if (!h || !has_holder(route) || h->epoch != route_epoch(route) || !h->addr[0])
+		return 0;
+	if (!h->addr[1] || h->addr[2])
+		return MANY_HOLDERS;
+	if (h->addr[0] == route_peer(route))
+		return h->addr[1];
+	return h->addr[1] == route_peer(route) ? h->addr[0] : MANY_HOLDERS;
+}
+
 INLINE void plan_side_copy(struct __sk_buff *skb, __u32 bucket, route_t route, __u32 place)
 {
 	if (holder_at(bucket, route, place))

@@ -9,6 +9,7 @@
 struct waiter {
 	__u32 ack;
 	__u32 holder;
+	__u32 other; // a second holder, which must die too, or zero
 };
 
 // The agent empties this. It has room for all of the largest gateway's clients. One that finds none is reset when it next sends.
@@ -23,15 +24,15 @@ struct {
 } resets_paced SEC(".maps");
 
 // These two are global, since a trie's key on their callers' stacks costs Linux 6.1's verifier a quarter of its limit.
-__noinline int put_waiter(const struct flow *flow, __u32 ack, __u32 holder)
+__noinline int put_waiter(const struct flow *flow, __u32 ack, __u32 holder, __u32 other)
 {
 	if (!flow)
 		return 0;
-	struct waiter now = {ack, holder}, *noted = trie_find(&waiting, *flow);
-	if (noted)
-		*noted = now;
-	else
+	struct waiter now = {ack, holder, other}, *noted = trie_find(&waiting, *flow);
+	if (!noted)
 		trie_put(&waiting, *flow, &now);
+	else if (!other || noted->other) // one that names a single holder says more
+		*noted = now;
 	return 0;
 }
 
@@ -43,14 +44,14 @@ __noinline int forget_waiter(const struct flow *flow)
 }
 
 // note_waiter takes a copy. That was queued behind its original, so a handshake which that finished has a socket.
-INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 type, const struct tcp_header *in, route_t route)
+INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 type, const struct tcp_header *in, route_t route, __u32 other)
 {
 	if (in->flags & TCP_RST || !(in->flags & TCP_ACK))
 		return;
 	__u32 state = socket_state(skb, flow, type);
 	if ((state != BPF_TCP_CLOSE && state != BPF_TCP_LISTEN) || has_just_closed(flow))
 		return;
-	put_waiter(flow, bpf_ntohl(in->ack), route_peer(route));
+	put_waiter(flow, bpf_ntohl(in->ack), route_peer(route), other);
 }
 
 INLINE bool awaits_its_turn(const struct flow *flow)

@@ -1,7 +1,7 @@
 // What the steps of gate_ingress share.
 #pragma once
 
-#include "../packet/tunnel.h"
+#include "../packet/seal.h"
 #include "counters.h"
 #include "route.h"
 
@@ -21,7 +21,7 @@ INLINE int send_on(struct __sk_buff *skb, struct arrival *a, __u32 peer, __u32 e
 {
 	if (a->tunnel.hops++ >= MAX_HOPS)
 		return counted(DROP_HOP_LIMIT, DROP);
-	if (!address_to(skb, &a->tunnel, peer, epoch, mark))
+	if (!address_to(skb, &a->tunnel, peer, epoch, mark, a->by.hash, NEXT_NONE))
 		return counted(DROP_REWRITE_FAILED, DROP);
 	return counted(counter, send_out(a->tunnel.ip.daddr));
 }

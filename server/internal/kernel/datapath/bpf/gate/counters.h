@@ -40,6 +40,8 @@ enum counter {
 	DROP_OLD_SYN,
 	LATE_SEGMENTS,
 	MOVED_HANDSHAKE_ACKS,
+	DROP_BAD_TAG,
+	BATCHES_CUT,
 };
 
 const enum counter *counter_names; // keeps the enum in the object's type information

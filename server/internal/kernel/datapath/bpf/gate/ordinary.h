@@ -22,13 +22,13 @@ STEP take_ordinary(struct __sk_buff *skb)
 	} h;
 	struct segment s;
 
-	if (skb->protocol != ETH_IPV4 || !load_plain(skb, &h, sizeof(h.t)) || !is_to_tunnel_port(&h.t) || h.t.version != TUNNEL_VERSION ||
-	    h.t.slot & bpf_htons(SLOT_HELD | SLOT_COPY) || h.t.question & bpf_htons(ASKS | ASKS_TALLY) || !parse_plain(&h.inner, true, &s) || !s.tcp.window)
+	if (skb->protocol != ETH_IPV4 || !load_plain(skb, &h, sizeof(h.t)) || !is_to_tunnel_port(&h.t) ||
+	    h.t.question & bpf_htons(ASKS | ASKS_TALLY) || !parse_plain(&h.inner, true, &s) || !s.tcp.window)
 		return NOT_TAKEN;
 	struct clocks *sender = bpf_map_lookup_elem(&members, &h.t.ip.saddr);
 	struct decision by = decide(&s.flow);
-	if (!sender || !is_simply_here(by) || bpf_ntohl(h.t.epoch) > route_epoch(by.route) ||
-	    socket_state(skb, &s.flow, s.type) != BPF_TCP_ESTABLISHED)
+	if (!sender || !is_simply_here(by) || !unseal(&h.t, by.hash) || h.t.slot & bpf_htons(SLOT_HELD | SLOT_COPY) ||
+	    bpf_ntohl(h.t.epoch) > route_epoch(by.route) || socket_state(skb, &s.flow, s.type) != BPF_TCP_ESTABLISHED)
 		return NOT_TAKEN;
 
 	hear_tunnel(skb, &h.t, sender);

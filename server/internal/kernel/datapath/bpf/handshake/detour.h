@@ -37,7 +37,7 @@ STEP begin_detour(struct __sk_buff *skb)
 	bool has_data = false;
 
 	if (!n || parse_outbound(skb, ETH_HLEN, &flow, &tcp, &has_data) != STEERED ||
-	    !encapsulate_in(skb, &t, 0, sizeof(struct signal)) || !address_to(skb, &t, 0, 0, 0))
+	    !encapsulate_in(skb, &t, 0, sizeof(struct signal)) || !write_frame(skb, &t))
 		return DROP;
 	struct signal s = {.ip = t.ip, .udp = t.udp, .detour.hash = flow_hash(&flow)};
 	return send_signal(skb, &s, ASK, READ_ONCE(n->front));

@@ -107,7 +107,7 @@ INLINE bool answers_moved_opening(struct flow *flow, const struct tcp_header *tc
 	struct moved_opening *o = trie_find(&moved_openings, *flow);
 	bool answers = o && !o->forgotten;
 	if (answers)
-		bpf_map_push_elem(&acknowledged, flow, BPF_EXIST);
+		bpf_map_push_elem(&acknowledged, ON_STACK(*flow), BPF_EXIST);
 	flow->zero = 0;
 	return answers;
 }
@@ -116,13 +116,13 @@ INLINE bool answers_moved_opening(struct flow *flow, const struct tcp_header *tc
 INLINE void reset_moved_opening(struct flow *flow, const struct tcp_header *tcp)
 {
 	flow->zero = tcp->seq;
-	__be32 *seq = bpf_map_lookup_elem(&moved_by_client, flow);
+	__be32 *seq = bpf_map_lookup_elem(&moved_by_client, ON_STACK(*flow));
 	if (seq) {
 		flow->zero = *seq;
 		struct moved_opening *o = trie_find(&moved_openings, *flow);
 		if (o && !o->forgotten) {
 			o->forgotten = bpf_ktime_get_ns();
-			bpf_map_push_elem(&reset_openings, flow, BPF_EXIST);
+			bpf_map_push_elem(&reset_openings, ON_STACK(*flow), BPF_EXIST);
 		}
 	}
 	flow->zero = 0;

@@ -1,5 +1,5 @@
-// A gate believes what is tunnelled from a member's address, and any user of a member can send
-// UDP from that. So each member keeps such datagrams in. No real one comes from a socket: the
+// Until the fleet has a key, a gate believes what is tunnelled from a member's address, and any user of a
+// member can send UDP from that. So each member keeps such datagrams in. No real one comes from a socket: the
 // datapath makes each out of a packet that has arrived. Sockets send only signals, which are signed.
 #pragma once
 
@@ -28,7 +28,7 @@ INLINE bool is_forged_tunnel(struct __sk_buff *skb)
 		return true;
 	// A big datagram's data lies in pages, where only the frame's offsets reach. Such a frame has no padding.
 	return (bpf_skb_load_bytes_relative(skb, data, &first, 1, BPF_HDR_START_NET) &&
-		bpf_skb_load_bytes(skb, skb->len - bpf_ntohs(ip.tot_len) + data, &first, 1)) || first == TUNNEL_VERSION;
+		bpf_skb_load_bytes(skb, skb->len - bpf_ntohs(ip.tot_len) + data, &first, 1)) || is_tunnel_version(first);
 }
 
 // is_forged_elsewhere is for the host's other links, to which any user may bind a socket.

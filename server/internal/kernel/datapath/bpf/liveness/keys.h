@@ -1,10 +1,10 @@
-// The keys that sign signals and challenges: see steering.Keys. The daemon changes one slot at a time, and never the one that is sent with.
+// The keys that sign signals, challenges and the tunnel: see steering.Keys. The daemon changes one slot at a time, and never the one that is sent with.
 #pragma once
 
 #include "../packet/flow.h"
 
 struct signing {
-	__u64 keys[2][2]; // zero stands for the hash key
+	__u64 keys[2][2]; // zero stands for the hash key, and for a tunnel that is not sealed
 	__u64 sending;    // which of them
 };
 

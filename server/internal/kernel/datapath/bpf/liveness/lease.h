@@ -203,7 +203,7 @@ STEP send_stamp(struct __sk_buff *skb, __u32 mark)
 	if (!is_tunnelled(skb, &t)) {
 		// It was on its way out, and may be too long to take the tunnel's headers. Its echo must have room for a probe.
 		const __u32 headers = ETH_HLEN + sizeof(struct ipv6hdr) + sizeof(struct header);
-		if (bpf_skb_change_tail(skb, headers, 0) || !encapsulate_in(skb, &t, 0, sizeof(t)) || !address_to(skb, &t, 0, 0, 0))
+		if (bpf_skb_change_tail(skb, headers, 0) || !encapsulate_in(skb, &t, 0, sizeof(t)) || !write_frame(skb, &t))
 			return DROP;
 	} else if (skb->gso_size || bpf_skb_load_bytes(skb, ETH_HLEN, &t, sizeof(t))) {
 		return DROP;

@@ -46,9 +46,10 @@ INLINE void sip_start_with(__u64 v[4], __u64 k0, __u64 k1)
 
 INLINE void sip_start(__u64 v[4]) { sip_start_with(v, settings.hash_key[0], settings.hash_key[1]); }
 
-INLINE __u64 sip_finish(__u64 v[4], __u64 length)
+// sip_finish_with takes the message's last bytes, with its length in the top one.
+INLINE __u64 sip_finish_with(__u64 v[4], __u64 last)
 {
-	sip_absorb(v, length << 56);
+	sip_absorb(v, last);
 	v[2] ^= 0xff;
 	sip_round(v);
 	sip_round(v);
@@ -56,6 +57,8 @@ INLINE __u64 sip_finish(__u64 v[4], __u64 length)
 	sip_round(v);
 	return v[0] ^ v[1] ^ v[2] ^ v[3];
 }
+
+INLINE __u64 sip_finish(__u64 v[4], __u64 length) { return sip_finish_with(v, length << 56); }
 
 // flow_hash is SipHash-2-4 of all but a leg's column, and must agree with steering.Layout.Hash.
 INLINE __u64 flow_hash(const struct flow *f)

@@ -8,6 +8,7 @@
 #include <linux/in.h>
 #include <linux/tcp.h>
 
+#include "../handoff/born.h"
 #include "waits.h"
 
 // Two of the three bits of repair/patience.go, whose third says that an agent has borrowed the socket. Each side leaves the other's.
@@ -69,6 +70,8 @@ int on_tcp(struct bpf_sock_ops *ops)
 	__u32 op = ops->op;
 	if (op == BPF_SOCK_OPS_ACTIVE_ESTABLISHED_CB || op == BPF_SOCK_OPS_PASSIVE_ESTABLISHED_CB)
 		bpf_sock_ops_cb_flags_set(ops, ops->bpf_sock_ops_cb_flags | BPF_SOCK_OPS_PARSE_UNKNOWN_HDR_OPT_CB_FLAG);
+	if (op == BPF_SOCK_OPS_PASSIVE_ESTABLISHED_CB)
+		give_window(ops);
 	if (op != BPF_SOCK_OPS_PARSE_HDR_OPT_CB && op != BPF_SOCK_OPS_HDR_OPT_LEN_CB)
 		return 1;
 

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	core "k8s.io/api/core/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/kubernetes/fake"
+)
+
+func TestAGuardThatComesAfterACordonWaitsForTheUncordon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, onDuty := Pod{API: fake.NewSimpleClientset(), Node: "n1"}, make(chan bool, 1)
+		go func() { p.awaitUncordon(t.Context()); onDuty <- true }()
+		expect := func(want int, when string, err error) {
+			if time.Sleep(time.Minute); err != nil || len(onDuty) != want {
+				t.Fatalf("%s, %d guards are on duty: %v", when, len(onDuty), err)
+			}
+		}
+		expect(0, "with no answer", nil)
+		node, err := p.API.CoreV1().Nodes().Create(t.Context(), &core.Node{ObjectMeta: meta.ObjectMeta{Name: "n1"}, Spec: core.NodeSpec{Unschedulable: true}}, meta.CreateOptions{})
+		expect(0, "under a cordon", err)
+		node.Spec.Unschedulable = false
+		_, err = p.API.CoreV1().Nodes().Update(t.Context(), node, meta.UpdateOptions{})
+		expect(1, "after the uncordon", err)
+	})
+}
