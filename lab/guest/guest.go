@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 )
 
 // SharedDir is where a guest finds the files in [Guest.Shared].
@@ -23,16 +22,14 @@ type Guest struct {
 	Dir     string // for its disk, its console's log and what it shares
 	Systemd bool   // otherwise nothing runs but scripts
 	NIC     *NIC   // nil for none
-	// Favoured keeps a core for each processor on a busy host. One that serves clients
-	// has deadlines to meet, and emulation has left it little to spare.
+	// Favoured is for a guest that serves clients, and so has deadlines to meet. It has one processor,
+	// which never waits for its turn, and it comes first on a busy host.
 	Favoured bool
 
 	qemu     *exec.Cmd
 	requests io.Writer
 	statuses chan string // closed when QEMU has exited
 	exit     error       // how it did
-	debug    *os.File    // the link to QEMU's debugger
-	stale    atomic.Int32
 }
 
 // Shared is a directory that both the host and the guest may write to.
@@ -50,31 +47,11 @@ func (g *Guest) Boot(ctx context.Context, k Kernel) error {
 	if err := g.start(g.command(k)); err != nil {
 		return err
 	}
-	status, err := g.awaitStatus(ctx)
-	if err == nil && g.Favoured {
-		err = g.addProcessor(ctx, status)
-	}
-	if err != nil {
+	if _, err := g.awaitStatus(ctx); err != nil {
 		g.PowerOff()
 		return fmt.Errorf("boot Linux %s: %w\n%s", k.Release, err, g.Console())
 	}
 	return nil
-}
-
-// addProcessor lets initrd/init go on, which has said where the kernel handles breakpoints.
-func (g *Guest) addProcessor(ctx context.Context, symbol string) error {
-	var handler uint64
-	if _, err := fmt.Sscanf(symbol, "%x", &handler); err != nil {
-		return fmt.Errorf("read the symbol %q: %w", symbol, err)
-	}
-	if err := g.watchBreakpoints(g.debug, handler); err != nil {
-		return err
-	}
-	if _, err := io.WriteString(g.requests, "\n"); err != nil {
-		return ErrOff
-	}
-	_, err := g.awaitStatus(ctx)
-	return err
 }
 
 func (g *Guest) makeDisk(ctx context.Context) error {

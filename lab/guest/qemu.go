@@ -3,7 +3,6 @@ package guest
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -26,14 +25,13 @@ func (g *Guest) command(k Kernel) *exec.Cmd {
 			options += " systemd.mask=" + unit
 		}
 	}
-	// Two processors show races that one would not. It costs less if they take turns
-	// on one thread, but then each may wait 100 ms for its turn.
-	accel := "tcg,thread=single"
+	// Two processors show races that one would not. They take turns on one thread, so each may wait 100 ms. With a thread
+	// for each, QEMU runs code that the kernel has since patched. See journal/bugs/a-breakpoint-that-was-gone.md.
+	processors := "2"
 	if g.Favoured {
-		accel = "tcg,thread=multi"
-		options += " maxcpus=1 noreplace-smp with_debugger=1" // see breakpoints.go
+		processors = "1"
 	}
-	qemu := exec.Command("qemu-system-x86_64", "-accel", accel, "-cpu", processor, "-smp", "2", "-m", "2G",
+	qemu := exec.Command("qemu-system-x86_64", "-accel", "tcg,thread=single", "-cpu", processor, "-smp", processors, "-m", "2G",
 		"-nodefaults", "-display", "none", "-no-reboot", "-kernel", k.image(), "-initrd", g.initrd(), "-append", options,
 		"-chardev", "file,id=console,append=on,path="+g.console(), "-serial", "chardev:console", "-serial", "stdio",
 		"-drive", "if=virtio,format=raw,cache=unsafe,file="+g.disk(),
@@ -54,18 +52,6 @@ func (g *Guest) start(qemu *exec.Cmd) error {
 	}
 	defer log.Close()
 	qemu.Stderr, qemu.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	var debug *os.File
-	if g.Favoured {
-		ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-		if err != nil {
-			return err
-		}
-		theirs := os.NewFile(uintptr(ends[1]), "debugger")
-		defer theirs.Close()
-		debug = os.NewFile(uintptr(ends[0]), "debugger")
-		qemu.Args = append(qemu.Args, "-chardev", fmt.Sprintf("socket,id=debug,fd=%d", 3+len(qemu.ExtraFiles)), "-gdb", "chardev:debug")
-		qemu.ExtraFiles = append(qemu.ExtraFiles, theirs)
-	}
 	requests, errIn := qemu.StdinPipe()
 	answers, errOut := qemu.StdoutPipe()
 	if err := errors.Join(errIn, errOut); err != nil {
@@ -75,7 +61,6 @@ func (g *Guest) start(qemu *exec.Cmd) error {
 	go func() {
 		runtime.LockOSThread()
 		defer close(statuses)
-		defer debug.Close()
 		if g.Favoured {
 			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -15) // QEMU inherits it; without it, it is only slower
 		}
@@ -91,6 +76,6 @@ func (g *Guest) start(qemu *exec.Cmd) error {
 	if err := <-started; err != nil {
 		return err
 	}
-	g.qemu, g.requests, g.statuses, g.debug = qemu, requests, statuses, debug
+	g.qemu, g.requests, g.statuses = qemu, requests, statuses
 	return nil
 }

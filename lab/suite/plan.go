@@ -22,7 +22,7 @@ var needs = []struct {
 	{regexp.MustCompile(`^timed/`), runtime.NumCPU()},
 	// It boots a guest on each core.
 	{regexp.MustCompile(`^kernels/TestSuites$`), 12},
-	// A guest that serves clients has a thread for each of its processors, and a lab beside it.
+	// A guest that serves clients has a lab beside it.
 	{regexp.MustCompile(`^kernels/Test(UpgradingTheKernel|Pairs|Upkeep)`), 8},
 	// These load their fleets, and judge stalls.
 	{regexp.MustCompile(`^(bench|chaos|scale)/`), labtest.BusyCores},

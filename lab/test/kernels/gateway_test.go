@@ -68,7 +68,6 @@ func replaceWithGuest(t *testing.T, f *labtest.Fleet, name string, kernel guest.
 	t.Cleanup(func() {
 		g.PowerOff()
 		g.NIC.Close()
-		t.Log("stale breakpoints:", g.StaleBreakpoints())
 		if t.Failed() {
 			t.Log("the guest's console:\n", g.Console())
 		}

@@ -23,18 +23,17 @@ func TestAGuestOutlivesPatchingItsKernel(t *testing.T) {
 	t.Parallel()
 	for _, series := range []string{oldest, newer} {
 		t.Run("Linux "+series, func(t *testing.T) {
-			g := &guest.Guest{Dir: t.TempDir(), Favoured: true}
+			g := &guest.Guest{Dir: t.TempDir()}
 			defer g.PowerOff()
 			check(t, g.Boot(within(t), fetch(t, series)))
 			if said, err := g.Run(within(t), keepScheduling); err != nil || strings.TrimSpace(said) != "2" {
 				t.Fatalf("want 2 processors: %v\n%s", err, said)
 			}
-			for round := 0; round < 8 && g.StaleBreakpoints() == 0; round++ {
+			for range 8 {
 				if said, err := g.Run(within(t), patchScheduler); err != nil {
 					t.Fatalf("%v\n%s%s", err, said, g.Console())
 				}
 			}
-			t.Log("stale breakpoints:", g.StaleBreakpoints())
 		})
 	}
 }
