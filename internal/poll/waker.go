@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater/relay/internal/delay"
 )
 
 // A Pool runs jobs in order, on as few goroutines as it can. While any job waits,
@@ -65,6 +67,7 @@ func (p *Pool) work() {
 		if !grown { // most spares find nothing to do
 			growStack()
 		}
+		delay.Maybe()
 		j.run()
 		p.mu.Lock()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/delay"
 	"github.com/tidewater/relay/internal/poll"
 )
 
@@ -157,6 +158,7 @@ func (s *socket) flush() bool {
 
 // flushInBackground sends what is owed until a Write takes over. It takes mu.
 func (s *socket) flushInBackground() {
+	delay.Maybe()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.owesOutput() && s.out.idle() {

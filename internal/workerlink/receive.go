@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater/relay/internal/delay"
 	"github.com/tidewater/relay/internal/scratch"
 )
 
@@ -34,6 +35,7 @@ func (l *Link) Next(b *Batch) (m *Message, fd int, err error) {
 		clear(b.Entries)
 		*b = Batch{Entries: b.Entries[:0]}
 	}
+	delay.Maybe()
 	m, fd, err = l.next(b)
 	if err == nil {
 		err = l.payForLegs()

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/tidewater/relay/internal/delay"
 )
 
 const (
@@ -123,9 +125,11 @@ func (l *Link) write() {
 		last := l.err != nil
 		l.mu.Unlock()
 
+		delay.Maybe()
 		if err := l.writeQueue(&b); err != nil {
 			l.fail(fmt.Errorf("workerlink: send: %w", err))
 		}
+		delay.Maybe()
 		b.reset()
 		if last {
 			return

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater/relay/internal/delay"
 )
 
 // BinDir returns a directory with the lab's programs, built from the current source.
@@ -75,6 +77,9 @@ func Root() string {
 
 // All test processes of a checkout share one directory, so only the first of them links.
 func build(name, tags string) (string, error) {
+	if os.Getenv(delay.Variable) != "" {
+		tags += "," + delay.Tag
+	}
 	root := Root()
 	dir := filepath.Join(root, "bin", name)
 	if err := os.MkdirAll(dir, 0o755); err != nil {

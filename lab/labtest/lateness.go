@@ -12,8 +12,8 @@ import (
 // worthTelling is the shortest time that a handoff allows any step.
 const worthTelling = 20 * time.Millisecond
 
-// A delay is a time for which a core kept this process waiting.
-type delay struct {
+// A lateWake is a time for which a core kept this process waiting.
+type lateWake struct {
 	ended  time.Time
 	length time.Duration
 }
@@ -21,7 +21,7 @@ type delay struct {
 var host struct {
 	watch  sync.Once
 	mu     sync.Mutex
-	delays []delay
+	delays []lateWake
 }
 
 // reportLateness has a test that fails say how late the host itself ran. It excuses nothing.
@@ -34,7 +34,7 @@ func reportLateness(t testing.TB) {
 		}
 		host.mu.Lock()
 		defer host.mu.Unlock()
-		var worst delay
+		var worst lateWake
 		for _, d := range host.delays {
 			if d.ended.After(began) && d.length > worst.length {
 				worst = d
@@ -52,6 +52,6 @@ func noteDelay(due, now time.Time) {
 	if late := now.Sub(due); late >= worthTelling {
 		host.mu.Lock()
 		defer host.mu.Unlock()
-		host.delays = append(host.delays, delay{now, late})
+		host.delays = append(host.delays, lateWake{now, late})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidewater/relay/internal/delay"
 )
 
 // A Generation names one life of the store's contents. It ends when they are lost.
@@ -80,6 +82,7 @@ func (s *Store) txn(ctx context.Context, conditions []clientv3.Cmp, ops ...clien
 	}
 	before := *s.latest.Load()
 	a, err := s.commit(ctx, append(conditions, current), ops)
+	delay.Maybe()
 	switch {
 	case err != nil:
 		return a, err

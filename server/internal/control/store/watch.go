@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"github.com/tidewater/relay/internal/delay"
 	"github.com/tidewater/relay/server/internal/kernel/tick"
 )
 
@@ -95,6 +96,7 @@ func (f *follower) watch(s *stream) error {
 		for range len(responses) {
 			all = append(all, <-responses)
 		}
+		delay.Maybe()
 		if err := f.take(s.ctx, all); err != nil {
 			return err
 		}

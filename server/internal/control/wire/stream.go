@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater/relay/internal/delay"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -227,6 +228,7 @@ func (s *stream) connect(ctx context.Context) (*tls.Conn, error) {
 func (s *stream) write(ctx context.Context, conn net.Conn) {
 	var frames []byte
 	for tag := uint32(0); ; {
+		delay.Maybe()
 		s.mu.Lock()
 		fresh := s.waiting
 		s.mu.Unlock()

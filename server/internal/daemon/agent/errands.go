@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tidewater/relay/internal/delay"
 )
 
 const (
@@ -34,6 +36,7 @@ func (e *errands) do(user uint32, errand func()) {
 	if !begun {
 		e.running.Go(func() {
 			for errand := e.next(user); errand != nil; errand = e.next(user) {
+				delay.Maybe()
 				errand()
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/internal/delay"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 )
 
@@ -26,6 +27,7 @@ func (m mailbox) do(f func(*loop)) { m.send(task{run: f}) }
 
 // send is do for a task that owns descriptors, and must close them one way or the other.
 func (m mailbox) send(t task) {
+	delay.Maybe()
 	select {
 	case m.inbox <- t:
 	case <-m.ctx.Done():

@@ -3,6 +3,7 @@ package agent
 import (
 	"sync"
 
+	"github.com/tidewater/relay/internal/delay"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 )
 
@@ -38,6 +39,7 @@ func (p *pool) Go(job func()) {
 
 func (p *pool) run(job func()) {
 	for next := make(chan func(), 1); job != nil; job = <-next {
+		delay.Maybe()
 		job()
 		p.rest(next)
 		p.busy.Done()
