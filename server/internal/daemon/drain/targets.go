@@ -46,6 +46,16 @@ func (op *Operation) awaitTargets(ctx context.Context) error {
 	}
 }
 
+// givesUpOnTargets reports whether a drain that has nowhere to go should stop. A target that is
+// up and does not answer may only be busy with what it was given, so it gets as long as anything else.
+func (op *Operation) givesUpOnTargets(why error, watch *watchdog) bool {
+	if watch.idle() <= 3*time.Second || op.hopesForTarget() {
+		return false
+	}
+	up, _ := op.candidates(op.gateway.Known())
+	return len(up) == 0 || !errors.Is(why, errNowhereYet) || watch.idle() > stallTimeout
+}
+
 // targets returns the gateways that had best take buckets now.
 func (op *Operation) targets(ctx context.Context) ([]placement.Target, error) {
 	found, err := op.survey(ctx)
