@@ -15,3 +15,11 @@ No test's limits, timing, workload or seed changed, nor the number of labs that 
 **Test.** `TestTheSummaryNamesEachFailure` runs the summary on real output of `go test`. `TestALabWhoseOwnerWasKilledIsSwept` covers the last point.
 
 **Cost.** About a minute more for CI.
+
+## The reason, and not the first note
+
+A later refusal ended with "Linux 6.1.0-61", the first thing that `TestUpgradingTheKernel` logs. Go prints a note and an error alike, and only the last 1,000 characters of CI's output are kept.
+To print the first message from every line of a test, as we did next, filled those with the lab's logs.
+
+The summary now looks up in the source which lines only log. It prints the first and the last of the other messages, with their further lines, and all failures share 950 characters.
+A function that calls `t.Helper` logs by `testkit.Notef`, since its notes would bear the same line as its errors.
