@@ -273,7 +273,7 @@ func (f *standInFront) report(ctx context.Context, barriers <-chan store.Revisio
 		case <-ctx.Done():
 			return
 		case reached := <-barriers:
-			_ = store.Retry(ctx, func() error { return f.store.ReportProgress(ctx, f.self.Name, reached) }) // it fails only once ctx has ended
+			_ = store.Retry(ctx, func() error { return f.store.ReportProgress(ctx, f.self.Name, store.Progress{Reached: reached}) }) // it fails only once ctx has ended
 		}
 	}
 }

@@ -109,7 +109,7 @@ func (s *standIns) drain(ctx context.Context, g *standInGateway, writes int) err
 		func() error {
 			ctx, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
-			_, err := g.store.AwaitSteering(ctx)
+			_, err := g.store.AwaitSteering(ctx, netip.Addr{})
 			return err
 		},
 		func() error { return g.setMode(ctx, members.Drained) },

@@ -88,6 +88,7 @@ func (f *front) see(members fleet.Members) {
 			delete(f.refused, g.Addr)
 		}
 	}
+	f.keepDead()
 }
 
 // notify tells f of a revision, with the holdings that it changed, if any.

@@ -141,7 +141,7 @@ func (o *operator) drain() {
 		o.sleep(o.between(ms, 20*ms) + min((o.now-o.drainingSince)/8, 500*ms))
 	}
 	emptied := o.node.Status()
-	for generation := 0; generation != o.store.generation; {
+	for generation := 0; generation != o.store.generation || o.isSteeredToInVain(); {
 		o.await(func() bool { return o.store.stage == fleet.Whole })
 		generation = o.store.generation
 		o.store.addCommits(o.node.Commits())
@@ -158,4 +158,16 @@ func (o *operator) drain() {
 	o.powerOff()
 	o.after(o.between(0, 300*ms), o.boot)
 	o.suspend()
+}
+
+// isSteeredToInVain is what the fronts that passed a barrier said in their reports. If it is true, it has paused as the agent does.
+func (o *operator) isSteeredToInVain() bool {
+	steers := func(f *front) bool {
+		return !f.isCut() && steering.NewTally(f, uint32(len(f.table))).SteersTo(o.addr)
+	}
+	if o.plant.muteFronts || o.node.Status().Buckets > 0 || !slices.ContainsFunc(o.fronts, steers) {
+		return false
+	}
+	o.sleep(100 * ms)
+	return true
 }

@@ -31,7 +31,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"SYN-ACKs that go unnoticed", plant{event: ignoreHandshakes}, NoReset},
 		{"a successor that asks nobody for stragglers", plant{event: noHolders}, NoReset},
 		{"a successor that resets before it has heard", plant{action: noQuiet}, NoReset},
-		{"a drain that does not wait for its claims", plant{event: ackAtOnce}, SafeDrain},
+		{"a drain that does not wait for its claims", plant{event: ackAtOnce, muteFronts: true}, SafeDrain},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			for seed := uint64(1); seed <= plantedSchedules; seed++ {

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"net/netip"
+	"slices"
+
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
-	"net/netip"
 )
 
 // This is restore.go of server/internal/control/store.
@@ -31,6 +33,20 @@ func (s *store) wipe() {
 		s.putGateway(missing)
 	}
 	s.endRestoring(s.generation)
+}
+
+// keepDead marks as dying again a gateway that f remembers so, and that has put itself back after a wipe.
+// A daemon would usually have barred it from joining. Here that always comes too late.
+func (f *front) keepDead() {
+	for _, m := range f.machines {
+		g, h := f.store.gateway(m), m.current
+		remembered := f.refused[g.Addr] == g.Peer || slices.Contains(f.barred, g.Peer)
+		if remembered && g.Life == fleet.Alive && h != nil && h.self == g.Peer && h.wasBlamed {
+			h.blame()
+			g.Life = fleet.Dying
+			f.store.putGateway(g)
+		}
+	}
 }
 
 // frontsFloor is what the fronts remind the store of. It knows nothing of a gateway's epochs until that is back.

@@ -9,6 +9,7 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 		"T33":  {576460753073491573},
 		"F3m":  {144115188082901415},
 		"K62":  {790273659},
+		"K63":  {810619959},
 		"K19f": {7028957, 7328412, 7348810, 7574774, 5188146770737825061},
 		"K19i": {790512155},
 	} {
@@ -17,6 +18,9 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 				t.Errorf("%s, -seed %d: %v", bug, seed, v)
 			}
 		}
+	}
+	if _, v := Run(Options{Seed: 1152921505426856939, theme: stopsAnAgent}); v != nil {
+		t.Errorf("K64: %v", v)
 	}
 	for bug, seed := range map[string]uint64{"S15g": 7139358, "K19f": 913027931, "H2c": 7249479, "K19h": 770206292} {
 		if _, v := Run(Options{Seed: seed, plant: plant{event: forgetCookies}}); v != nil {

@@ -28,6 +28,8 @@ type plant struct {
 	event    func(*agent, handoff.Event) handoff.Event
 	action   func(*agent, handoff.Action) handoff.Action // nil drops it
 	claims   func(*front, steering.Holdings) steering.Holdings
+	// muteFronts do not say whom they steer to, as those of the last release do not.
+	muteFronts bool
 }
 
 // A world is one run.

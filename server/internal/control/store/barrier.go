@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -16,15 +17,23 @@ import (
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// A report is a front's answer to a barrier.
-type report struct {
-	Reached int64
-	Unheard []string `json:",omitempty"` // the other fronts that do not answer its pings
+// Progress is a front's answer to a barrier.
+type Progress struct {
+	Reached Revision     // it steers by everything up to this
+	Unheard []string     // the other fronts that do not answer its pings
+	Steered []netip.Addr // the gateways that are not serving, and to which it still steers some bucket
 }
 
-// ReportProgress says that a front steers by everything up to r, and which other fronts it cannot hear.
-func (s *Store) ReportProgress(ctx context.Context, front string, r Revision, unheard ...string) error {
-	_, err := s.In(r.Generation).txn(ctx, nil, putJSON(progressPrefix+front, report{r.Number, unheard}))
+// A report is Progress as it is stored.
+type report struct {
+	Reached int64
+	Unheard []string     `json:",omitempty"`
+	Steered []netip.Addr `json:",omitempty"`
+}
+
+// ReportProgress stores a front's answer.
+func (s *Store) ReportProgress(ctx context.Context, front string, p Progress) error {
+	_, err := s.In(p.Reached.Generation).txn(ctx, nil, putJSON(progressPrefix+front, report{p.Reached.Number, p.Unheard, p.Steered}))
 	return err
 }
 
@@ -46,13 +55,14 @@ func putBarrier() clientv3.Op { return clientv3.OpPut(barrierKey, "set") }
 // AwaitFronts returns once every front that is not drained has applied all that was
 // stored before the call, or is heard by none that has. It returns the latter.
 func (s *Store) AwaitFronts(ctx context.Context) (unheard []fleet.Front, err error) {
-	return s.awaitFronts(ctx, s.SetBarrier)
+	return s.awaitFronts(ctx, netip.Addr{}, s.SetBarrier)
 }
 
 // AwaitSteering is AwaitFronts for claims. If the store loses them, it waits
 // until they are all back. The fronts then also remember the commits that the caller leaves.
-func (s *Store) AwaitSteering(ctx context.Context, leaves ...steering.Commit) (unheard []fleet.Front, err error) {
-	return s.awaitFronts(ctx, func(ctx context.Context) (Revision, error) {
+// It returns [ErrSteered] if one of them then steers a bucket to emptied, which may be the zero address.
+func (s *Store) AwaitSteering(ctx context.Context, emptied netip.Addr, leaves ...steering.Commit) (unheard []fleet.Front, err error) {
+	return s.awaitFronts(ctx, emptied, func(ctx context.Context) (Revision, error) {
 		sameGeneration, err := s.leaveCommits(ctx, leaves)
 		if err != nil {
 			return Revision{}, err
@@ -60,6 +70,9 @@ func (s *Store) AwaitSteering(ctx context.Context, leaves ...steering.Commit) (u
 		return sameGeneration.setBarrier(ctx, unchanged(stageKey, 0))
 	})
 }
+
+// ErrSteered says that a gateway has given up a bucket for which no other has published a claim.
+var ErrSteered = errors.New("some buckets that it has given up have no new owner yet, so their packets still come here; see that another gateway is serving")
 
 // StaleFronts is the error that names those which hold a barrier up.
 type StaleFronts []fleet.Front
@@ -73,7 +86,7 @@ func (s StaleFronts) Error() string {
 		strings.Join(names, ", "))
 }
 
-func (s *Store) awaitFronts(ctx context.Context, set func(context.Context) (Revision, error)) (unheard []fleet.Front, _ error) {
+func (s *Store) awaitFronts(ctx context.Context, emptied netip.Addr, set func(context.Context) (Revision, error)) (unheard []fleet.Front, _ error) {
 	var barrier Revision
 	var trouble error
 	for pause := 2 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {
@@ -86,10 +99,12 @@ func (s *Store) awaitFronts(ctx context.Context, set func(context.Context) (Revi
 		case <-ctx.Done():
 		}
 		if err == nil {
-			unheard, err = s.checkFronts(ctx, barrier)
+			unheard, err = s.checkFronts(ctx, barrier, emptied)
 		}
 		if err == nil {
 			return unheard, nil
+		} else if errors.Is(err, ErrSteered) {
+			return nil, err // a front answers each barrier once
 		} else if errors.Is(err, ErrLost) && s.generation != "" {
 			return nil, err // the generation that the caller is in never comes back
 		} else if errors.Is(err, ErrLost) {
@@ -102,7 +117,7 @@ func (s *Store) awaitFronts(ctx context.Context, set func(context.Context) (Revi
 	return nil, cmp.Or(trouble, ctx.Err())
 }
 
-func (s *Store) checkFronts(ctx context.Context, barrier Revision) (unheard []fleet.Front, err error) {
+func (s *Store) checkFronts(ctx context.Context, barrier Revision, emptied netip.Addr) (unheard []fleet.Front, err error) {
 	resp, err := s.In(barrier.Generation).txn(ctx, nil, getPrefix(frontsPrefix), getPrefix(progressPrefix))
 	if err != nil {
 		return nil, err
@@ -119,7 +134,9 @@ func (s *Store) checkFronts(ctx context.Context, barrier Revision) (unheard []fl
 	}
 	var stale StaleFronts
 	for _, f := range members.Fronts {
-		if _, done := passed[f.Name]; done || f.Mode == fleet.Drained {
+		if r, done := passed[f.Name]; f.Mode != fleet.Drained && slices.Contains(r.Steered, emptied) {
+			return nil, fmt.Errorf("%w (%s sends them)", ErrSteered, f.Name)
+		} else if done || f.Mode == fleet.Drained {
 			continue
 		} else if heardByNone(f, passed) {
 			unheard = append(unheard, f)

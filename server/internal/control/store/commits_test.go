@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 func TestACommitThatADrainLeftOutlivesTheStore(t *testing.T) {
 	e, _, _ := startFleet(t)
 	left := []steering.Commit{{Target: peer(2, 7), ID: 1 << 63}, {Target: peer(3, 7), ID: 5}}
-	_, err := e.AwaitSteering(e.ctx, left...)
+	_, err := e.AwaitSteering(e.ctx, netip.Addr{}, left...)
 	e.check(err)
 	memory := e.memory()
 	e.wipe()

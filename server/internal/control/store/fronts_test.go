@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func (e *etcd) awaitSteering(ctx context.Context) error {
-	_, err := e.AwaitSteering(ctx)
+	_, err := e.AwaitSteering(ctx, netip.Addr{})
 	return err
 }
 
@@ -33,19 +34,19 @@ func TestABarrierWaitsForEveryFrontThatAnybodyHears(t *testing.T) {
 	e, _, _ := startFleet(t)
 	all := e.addFronts("a", "b", "stale")
 	always := store.Revision{Generation: all.Revision.Generation, Number: 1 << 40}
-	e.check(e.ReportProgress(e.ctx, "a", all.Revision, "b", "stale")) // which is before any barrier
+	e.check(e.ReportProgress(e.ctx, "a", store.Progress{Reached: all.Revision, Unheard: []string{"b", "stale"}})) // which is before any barrier
 	e.blocks(e.awaitSteering)
-	e.check(e.ReportProgress(e.ctx, "a", always, "stale"))
-	e.check(e.ReportProgress(e.ctx, "b", always))
+	e.check(e.ReportProgress(e.ctx, "a", store.Progress{Reached: always, Unheard: []string{"stale"}}))
+	e.check(e.ReportProgress(e.ctx, "b", store.Progress{Reached: always}))
 	e.blocks(e.awaitSteering)
 
-	e.check(e.ReportProgress(e.ctx, "b", always, "stale"))
-	if unheard, err := e.AwaitSteering(e.ctx); err != nil || !slices.Equal(unheard, all.Fronts[2:]) {
+	e.check(e.ReportProgress(e.ctx, "b", store.Progress{Reached: always, Unheard: []string{"stale"}}))
+	if unheard, err := e.AwaitSteering(e.ctx, netip.Addr{}); err != nil || !slices.Equal(unheard, all.Fronts[2:]) {
 		t.Fatalf("unheard: %v, error: %v", unheard, err)
 	}
-	e.check(e.ReportProgress(e.ctx, "b", always))
+	e.check(e.ReportProgress(e.ctx, "b", store.Progress{Reached: always}))
 	e.check(all.Put(e.ctx, drained(all.Fronts[2])))
-	if unheard, err := e.AwaitSteering(e.ctx); err != nil || len(unheard) > 0 {
+	if unheard, err := e.AwaitSteering(e.ctx, netip.Addr{}); err != nil || len(unheard) > 0 {
 		t.Fatalf("with it drained, unheard: %v, error: %v", unheard, err)
 	}
 }

@@ -23,7 +23,7 @@ func TestADrainedGatewayThatBootsAfterALossWaitsForTheFrontsToRememberIt(t *test
 			e.expect(err, store.ErrRestoring)
 
 			generation := e.remind(ofTheFront, 5)
-			e.check(e.ReportProgress(e.ctx, front1.Name, store.Revision{Generation: generation, Number: 1 << 40}))
+			e.check(e.ReportProgress(e.ctx, front1.Name, store.Progress{Reached: store.Revision{Generation: generation, Number: 1 << 40}}))
 			if g := e.join(joinRequest(1, 8)).Gateway; g.Mode != mode {
 				t.Errorf("it booted %s", g.Mode)
 			}

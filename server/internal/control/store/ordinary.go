@@ -28,7 +28,7 @@ type Ordinary interface {
 	AwaitName(ctx context.Context, name string, addr netip.Addr)
 	StayPresent(ctx context.Context, name string)
 	SetWitnessed(ctx context.Context, g fleet.Gateway, can bool) error
-	AwaitSteering(ctx context.Context, leaves ...steering.Commit) (unheard []fleet.Front, err error)
+	AwaitSteering(ctx context.Context, emptied netip.Addr, leaves ...steering.Commit) (unheard []fleet.Front, err error)
 
 	// The other members.
 	FollowMembers(context.Context, Follower)

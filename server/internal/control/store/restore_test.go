@@ -57,7 +57,7 @@ func TestNothingCarriesOverALoss(t *testing.T) {
 
 	e.expect(e.publish(gw1, gw1.Holdings), store.ErrLost)
 	e.expect(e.record(unheard(gw2.Gateway), evidence), store.ErrLost)
-	e.expect(e.ReportProgress(e.ctx, "front1", store.Revision{Generation: memory.Generation, Number: 99}), store.ErrLost)
+	e.expect(e.ReportProgress(e.ctx, "front1", store.Progress{Reached: store.Revision{Generation: memory.Generation, Number: 99}}), store.ErrLost)
 	e.expect(fronts.Put(e.ctx, front1), store.ErrLost)
 	await(func(u store.Update) bool { return u.Generation != memory.Generation })
 }
@@ -88,7 +88,7 @@ func TestNobodyInheritsWhileAGatewayIsMissing(t *testing.T) {
 	_, err = e.Join(e.ctx, rejoin(gw2))
 	e.expect(err, store.ErrDead)
 	e.blocks(e.BeginAdoption) // for the front, which has not been back
-	e.check(e.ReportProgress(e.ctx, front1.Name, store.Revision{Generation: generation, Number: 1 << 40}))
+	e.check(e.ReportProgress(e.ctx, front1.Name, store.Progress{Reached: store.Revision{Generation: generation, Number: 1 << 40}}))
 	e.check(e.BeginAdoption(e.ctx))
 
 	census, _, err := e.Census(e.ctx, buckets)

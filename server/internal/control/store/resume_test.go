@@ -98,7 +98,7 @@ func (e *etcd) reconnect() {
 
 func (e *etcd) writeElsewhere() {
 	for range 3 {
-		e.check(e.ReportProgress(e.ctx, "front1", store.Revision{}))
+		e.check(e.ReportProgress(e.ctx, "front1", store.Progress{Reached: store.Revision{}}))
 	}
 }
 

@@ -2,17 +2,23 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
+// steeredPause spaces the barriers, each of which costs every front a write.
+const steeredPause = 100 * time.Millisecond
+
 // A frontBarrier finds out when no front will send this gateway another client's packet.
 type frontBarrier struct {
+	self     netip.Addr
 	store    store.Ordinary
 	ping     func(context.Context, []netip.Addr) ([]netip.Addr, error)
 	counters func() (map[string]uint64, error)
@@ -20,10 +26,26 @@ type frontBarrier struct {
 
 // await returns once each front has applied all that is stored, is drained, or is heard
 // by nobody. One that returns with an old table then costs retransmissions, never a reset.
-func (b frontBarrier) await(ctx context.Context, leaves ...steering.Commit) error {
+//
+// What is stored may have no new owner for a bucket that this gateway has given up. So while it
+// has no buckets, it also waits until each of those fronts says that it steers none here.
+func (b frontBarrier) await(ctx context.Context, hasBuckets func() bool, leaves ...steering.Commit) error {
 	var trouble error
 	for {
-		unheard, err := b.store.AwaitSteering(ctx, leaves...)
+		emptied := b.self
+		if hasBuckets() {
+			emptied = netip.Addr{}
+		}
+		unheard, err := b.store.AwaitSteering(ctx, emptied, leaves...)
+		if errors.Is(err, store.ErrSteered) {
+			select {
+			case <-ctx.Done():
+				return err
+			case <-time.After(steeredPause):
+				trouble = err
+				continue
+			}
+		}
 		if err != nil && trouble != nil {
 			return trouble
 		} else if err != nil || len(unheard) == 0 {

@@ -136,7 +136,7 @@ func (f *front) pingPeers(ctx context.Context, pinger *datapath.Pinger) {
 		}
 		f.missesPeer.Store(len(unheard) > 0)
 		f.silentPeers.Store(&silent)
-		_, were := f.progress.get()
+		were := f.progress.get().Unheard
 		f.progress.setUnheard(unheard)
 		if slices.ContainsFunc(were, func(name string) bool { return !slices.Contains(unheard, name) }) {
 			replace(f.peerBack, struct{}{})

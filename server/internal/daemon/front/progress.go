@@ -3,35 +3,44 @@ package front
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // progress is this front's answer to barriers.
 type progress struct {
 	changed chan struct{}
 
-	mu      sync.Mutex
-	reached store.Revision
-	unheard []string // other fronts
+	mu     sync.Mutex
+	answer store.Progress
 }
 
 func newProgress() *progress { return &progress{changed: make(chan struct{}, 1)} }
 
-func (p *progress) setReached(r store.Revision) {
+// setReached takes the front's table and members as they are at r, or later.
+func (p *progress) setReached(r store.Revision, table *steering.Tally, members fleet.Members) {
+	var steered []netip.Addr
+	for _, g := range members.Gateways {
+		if g.Mode != fleet.Serving && table.SteersTo(g.Addr) {
+			steered = append(steered, g.Addr)
+		}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.reached = r
+	p.answer.Reached, p.answer.Steered = r, steered
 	p.wake()
 }
 
 func (p *progress) setUnheard(fronts []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !slices.Equal(p.unheard, fronts) {
-		p.unheard = fronts
+	if !slices.Equal(p.answer.Unheard, fronts) {
+		p.answer.Unheard = fronts
 		p.wake()
 	}
 }
@@ -43,10 +52,10 @@ func (p *progress) wake() {
 	}
 }
 
-func (p *progress) get() (store.Revision, []string) {
+func (p *progress) get() store.Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.reached, p.unheard
+	return p.answer
 }
 
 // report writes each change to the store, until ctx ends.
@@ -58,11 +67,11 @@ func (p *progress) report(ctx context.Context, s *store.Store, front string) {
 		case <-p.changed:
 		}
 		_ = store.Retry(ctx, func() error {
-			reached, unheard := p.get()
-			if reached.Number == 0 {
+			answer := p.get()
+			if answer.Reached.Number == 0 {
 				return nil
 			}
-			if err := s.ReportProgress(ctx, front, reached, unheard...); !errors.Is(err, store.ErrLost) {
+			if err := s.ReportProgress(ctx, front, answer); !errors.Is(err, store.ErrLost) {
 				return err
 			}
 			return nil

@@ -31,7 +31,7 @@ func (f *front) awaitRelief(ctx context.Context) {
 			}
 			return
 		}
-		_, off := f.progress.get()
+		off := f.progress.get().Unheard
 		heard := slices.DeleteFunc(f.peers(), func(p fleet.Front) bool { return slices.Contains(off, p.Name) })
 		if f.members().Versions.Wire >= version.WireWithRelief {
 			if why := f.doubtRoutes(ctx, pool, heard, proven, len(held) > 0); why != "" {

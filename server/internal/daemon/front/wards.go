@@ -33,7 +33,7 @@ func (f *front) tellWards(ctx context.Context, pinger *datapath.Pinger, members 
 			return
 		}
 		begun = f.table.position().Number > 0
-		_, off := f.progress.get()
+		off := f.progress.get().Unheard
 		wards, later := routing.Wards(f.view(), f.peers(), func(p fleet.Front) *routing.View {
 			if !slices.Contains(off, p.Name) {
 				for _, v := range askViews(ctx, pool, []fleet.Front{p}) {
