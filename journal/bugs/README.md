@@ -182,6 +182,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K60: a handshake moved to where nobody could finish it](K60-a-handshake-that-nobody-could-finish.md)
 - [K61: a drain exits 0 though its target lacks an open port's server](K61-an-open-port-with-no-server.md)
 - [K62: an unheard source dropped a bucket's last claim](K62-the-last-claim.md)
+- [K63: a drain ended while the fronts still steered a bucket to its gateway](K63-a-bucket-ceded-to-the-dead.md)
+- [K64: the simulation's fronts did not remind a wiped store of a death](K64-the-model-forgot-a-death.md)
 - [L1: a move threw away a departed client's last messages](L1-unread-input.md)
 - [L2: a power loss of the log took confirmed publications](L2-log-power-loss.md)
 - [L3c: an outside NATS loses confirmed messages after three faults](L3c-a-nats-member-on-an-old-disk.md)

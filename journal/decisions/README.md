@@ -121,6 +121,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Our own record layer behind crypto/tls](tls-record-layer.md)
 - [Draining at shutdown](units.md)
 - [The unit of steering](unit-of-steering.md)
+- [Wire 5: upgrading from 6ddb613d, and deleting the way from 0.2.0](upgrading-from-6ddb613d.md)
 - [Upgrading from a real release](upgrading-from-a-real-release.md)
 - [The urgent byte, and testing repair against a twin](urgent-byte.md)
 - [Versions, and upgrading in place](versions.md)

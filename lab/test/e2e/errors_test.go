@@ -1,13 +1,11 @@
 package e2e
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net"
 	"net/netip"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -93,23 +91,7 @@ func missingCapability(f fleet) {
 func malformedFromPeer(f fleet) {
 	id, err := pki.Load(filepath.Join(f.Dir(), "nodes", "gw1", "certs"))
 	check(f.t, err)
-	pool := wire.NewPool(id, f.Dial)
-	defer pool.Close()
 	gw1, gw2 := steering.Peer{Addr: f.gateway("gw1").Addr}, steering.Peer{Addr: f.gateway("gw2").Addr, Incarnation: 9}
-	from := func(body handoff.Body) *wire.Envelope {
-		return wire.EncodeMessage(handoff.Message{From: gw2, To: gw1, ID: 1, Body: body})
-	}
-	for want, env := range map[string]*wire.Envelope{
-		"malformed message":          {},
-		"no body":                    from(nil),
-		"bucket 99999 in a fleet of": from(handoff.Offer{Claims: []steering.Claim{{Bucket: 99999, Epoch: 2}}}),
-		"certificate is not for":     from(handoff.Decision{Commit: true}),
-	} {
-		err := pool.Deliver(context.Background(), gw1.Addr, slices.Values([]*wire.Envelope{env}))
-		if err == nil || !strings.Contains(err.Error(), want) {
-			f.t.Errorf("got %v, want an error with %q", err, want)
-		}
-	}
 	outcomes := make(streamOutcomes, 1)
 	streams := wire.NewStreams(id, f.Dial, outcomes)
 	defer streams.Close()
@@ -120,7 +102,7 @@ func malformedFromPeer(f fleet) {
 	} {
 		streams.Send(handoff.Message{From: gw2, To: gw1, ID: 1, Body: body})
 		if err := <-outcomes; err == nil || !strings.Contains(err.Error(), want) {
-			f.t.Errorf("on a stream, got %v, want an error with %q", err, want)
+			f.t.Errorf("got %v, want an error with %q", err, want)
 		}
 	}
 }

@@ -283,7 +283,7 @@ func TestAKeyIsDroppedOnlyOnceEveryNodeHasTheNext(t *testing.T) {
 	// gw2's agent is stopped at each step in turn, while the others take the next.
 	for step := range 3 {
 		r.Do("kill-agent", "gw2")
-		r.Check(r.Store.StepKeys(t.Context(), func(m fleet.Members) (steering.Keys, error) { return m.Keys.Next([16]byte{1, 2, 3}, 0), nil }))
+		r.Check(r.Store.StepKeys(t.Context(), func(m fleet.Members) (steering.Keys, error) { return m.Keys.Next([16]byte{1, 2, 3}, true, 0), nil }))
 		if before := keys(); step == 1 {
 			if got := r.Relay("rekey"); got.Code != 1 || !strings.Contains(got.Stderr, "gw2 does not answer") || keys() != before {
 				t.Errorf("it went on without gw2: %+v", got)

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
-// The old agents take their own shares while the new planners deal, so each must fence the other.
+// The old planners and the new must each fence the other, and the agents of both must understand each other's lists.
 func TestAFleetThatIsHalfUpgradedFailsOver(t *testing.T) {
 	t.Parallel()
 	f := startReleased(t, lastRelease, lab.Options{Gateways: 5, Fronts: 2, Workers: 1, EchoOnly: true, Grace: time.Hour})

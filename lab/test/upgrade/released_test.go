@@ -2,11 +2,9 @@ package upgrade
 
 import (
 	"encoding/json"
-	"os"
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
@@ -17,13 +15,12 @@ import (
 func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	t.Parallel()
 	f := startReleased(t, lastRelease, lab.Options{Gateways: 3, Fronts: 2, Stores: 3, Workers: 1, Proxy: true, GRO: true})
-	authority, err := pki.OpenAuthority(f.Dir() + "/authority")
-	check(t, err)
-	_, operator := f.Access()
-	nodes := []string{"gw1", "gw2", "gw3", "front1", "front2", "store1", "store2", "store3"}
-	check(t, authority.IssueFor(pki.Lifetime, 0, operator, "operator")) // that release's certificates have no roles
-	for _, name := range nodes {
-		check(t, authority.IssueFor(pki.Lifetime, 0, f.Dir()+"/nodes/"+name+"/certs", name, f.MustStatus().Node(name).Addrs...))
+	stores, operator := f.Access()
+	released := func(args ...string) labtest.Result {
+		return labtest.Run(t, f.Command("gw1", append([]string{f.dir + "/" + lastRelease + "/relay", "--store", stores[0].String(), "--certs", operator}, args...)...))
+	}
+	if r := released("rekey"); r.Code != 0 { // its key must not be taken for one that seals the tunnel
+		t.Fatal(r.Stderr)
 	}
 	crowds := []*crowd.Crowd{crowd.Gather(t, f.Fleet, 60), crowd.GatherFans(t, f.Fleet, 30), gatherReaders(t, f.Fleet, 30)}
 	checkClients := func() {
@@ -60,6 +57,8 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 		f.fault("restart-agent", "gw1", "front1")
 		moveAll("gw2", "gw1")
 		moveAll("gw1", "gw2")
+		f.do("rekey")
+		checkClients()
 	}
 
 	f.install(thisBuild, daemons...)
@@ -85,11 +84,6 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 	f.fault("restart-workers", "gw1", "gw3") // which leaves new workers under an old agent
 	moveAll("gw1", "gw3")
 	f.roll("gw3")
-	refused(t, f.try("raise-version"), "lacks the role")
-	f.fault("renew-cert", nodes...)
-	stale := t.TempDir()
-	check(t, os.CopyFS(stale, os.DirFS(operator)))
-	f.do("certs", "issue", "--authority", f.Dir()+"/authority", "--out", f.Dir(), "--role", "operator", "operator")
 	merges := func() bool { return f.Command("gw1", "ip", "link", "show", datapath.MergeLink).Run() == nil }
 	if merges() {
 		t.Error("gw1 was changed for the new tunnel while the fleet could still go back")
@@ -101,9 +95,6 @@ func TestAFleetOfTheLastReleaseIsUpgradedUnderLoad(t *testing.T) {
 			t.Fatal("gw1 does not merge the tunnel's packets")
 		}
 	}
-	stores, _ := f.Access()
-	refused(t, labtest.Run(t, f.Command("gw1", current(t), "status", "--store", stores[0].String(), "--certs", stale)), "certificate")
-	refused(t, labtest.Run(t, f.Command("gw1", f.dir+"/"+lastRelease+"/relay", "drain", "gw3", "--store", stores[0].String(), "--certs", operator)),
-		"the fleet has version 4 of the wire protocol", "upgrade Relay here")
+	refused(t, released("drain", "gw3"), "the fleet has version 5 of the wire protocol", "upgrade Relay here")
 	moveAll("gw1", "gw3")
 }

@@ -14,7 +14,7 @@ import (
 
 // The commit that was last released, and a name for the checkout's own build.
 const (
-	lastRelease = "4c1246d1"
+	lastRelease = "6ddb613d"
 	thisBuild   = "current"
 )
 

@@ -98,7 +98,7 @@ func notAfter(key string, revision int64) clientv3.Cmp {
 
 // putToken goes with each write of a plan, so that whoever has an older census must read another.
 func putToken(token string) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpPut(successionKey, token), fenceOldAgents(token)}
+	return []clientv3.Op{clientv3.OpPut(successionKey, token)}
 }
 
 // deal adds a share to its successor's holdings. That one's next write then fails, and it reads them.

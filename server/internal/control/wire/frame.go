@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater/relay/server/internal/core/flat"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/core/version"
 )
 
 // A message is flat: its fields follow one another, with no names. Each function here lists those
@@ -16,14 +17,22 @@ import (
 
 // AppendMessage is the inverse of [ParseMessage].
 func AppendMessage(to []byte, m handoff.Message) []byte {
-	c := &codec{Coder: flat.Writer(to)}
+	return appendMessage(to, m, version.Wire.Newest)
+}
+
+func appendMessage(to []byte, m handoff.Message, agreed uint32) []byte {
+	c := &codec{Coder: flat.Writer(to), agreed: agreed}
 	c.message(&m)
 	return c.Written()
 }
 
 // ParseMessage checks and decodes a message for a fleet with this many buckets. Its snapshots are slices of from.
-func ParseMessage(from []byte, buckets uint32) (m handoff.Message, _ error) {
-	c := &codec{flat.Reader(from), decoder{buckets: buckets}}
+func ParseMessage(from []byte, buckets uint32) (handoff.Message, error) {
+	return parseMessage(from, buckets, version.Wire.Newest)
+}
+
+func parseMessage(from []byte, buckets, agreed uint32) (m handoff.Message, _ error) {
+	c := &codec{flat.Reader(from), decoder{buckets: buckets}, agreed}
 	c.message(&m)
 	c.check(m.From.Incarnation != 0, "the sender has no incarnation")
 	if c.Flawed() || c.err == nil { // what it has made of the zeros after a flaw says nothing
@@ -90,7 +99,9 @@ func (c *codec) demand(d *handoff.Demand) {
 	c.anyAddr(&d.VIP)
 	c.String(&d.User)
 	c.Bools(&d.Bound, &d.Wildcard, &d.Open)
-	number(c, &d.Routes)
+	if c.since(5) {
+		number(c, &d.Routes)
+	}
 }
 
 func (c *codec) admit(a *handoff.Admit) {

@@ -15,7 +15,11 @@ import (
 type codec struct {
 	flat.Coder
 	decoder
+	agreed uint32 // the version that both ends speak
 }
+
+// since reports whether to code a field that a version has added. Otherwise it arrives as zero.
+func (c *codec) since(version uint32) bool { return c.agreed >= version }
 
 type integer interface {
 	~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64

@@ -119,18 +119,9 @@ func prepareOf(conns, size int) handoff.Prepare {
 
 func BenchmarkAPrepareOf48(b *testing.B) {
 	m := message(prepareOf(48, 500))
-	b.Run("flat", func(b *testing.B) {
-		for b.Loop() {
-			if _, err := wire.ParseMessage(wire.AppendMessage(make([]byte, 0, 28<<10), m), buckets); err != nil {
-				b.Fatal(err)
-			}
+	for b.Loop() {
+		if _, err := wire.ParseMessage(wire.AppendMessage(make([]byte, 0, 28<<10), m), buckets); err != nil {
+			b.Fatal(err)
 		}
-	})
-	b.Run("envelope", func(b *testing.B) {
-		for b.Loop() {
-			if _, err := decodeMessage(marshal(b, wire.EncodeMessage(m))); err != nil {
-				b.Fatal(err)
-			}
-		}
-	})
+	}
 }

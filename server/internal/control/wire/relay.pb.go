@@ -1767,372 +1767,6 @@ func (x *Progress) GetUnconfirmed() uint32 {
 	return 0
 }
 
-type Envelope struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	From  *Peer                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To    *Peer                  `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Id    uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
-	// Types that are valid to be assigned to Body:
-	//
-	//	*Envelope_Offer
-	//	*Envelope_Admit
-	//	*Envelope_Refuse
-	//	*Envelope_Prepare
-	//	*Envelope_Vote
-	//	*Envelope_Commit
-	//	*Envelope_Ack
-	//	*Envelope_Query
-	//	*Envelope_Recall
-	//	*Envelope_List
-	//	*Envelope_Held
-	//	*Envelope_Receipt
-	Body          isEnvelope_Body `protobuf_oneof:"body"`
-	Floor         uint32          `protobuf:"varint,22,opt,name=floor,proto3" json:"floor,omitempty"`                    // with admit
-	ExtraNs       int64           `protobuf:"varint,30,opt,name=extra_ns,json=extraNs,proto3" json:"extra_ns,omitempty"` // with admit
-	Room          uint32          `protobuf:"varint,31,opt,name=room,proto3" json:"room,omitempty"`                      // with admit
-	Receipts      bool            `protobuf:"varint,14,opt,name=receipts,proto3" json:"receipts,omitempty"`              // with offer and admit: the sender knows them
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Envelope) Reset() {
-	*x = Envelope{}
-	mi := &file_relay_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Envelope) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Envelope) ProtoMessage() {}
-
-func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
-func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Envelope) GetFrom() *Peer {
-	if x != nil {
-		return x.From
-	}
-	return nil
-}
-
-func (x *Envelope) GetTo() *Peer {
-	if x != nil {
-		return x.To
-	}
-	return nil
-}
-
-func (x *Envelope) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Envelope) GetBody() isEnvelope_Body {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
-func (x *Envelope) GetOffer() *Offer {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Offer); ok {
-			return x.Offer
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetAdmit() uint64 {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Admit); ok {
-			return x.Admit
-		}
-	}
-	return 0
-}
-
-func (x *Envelope) GetRefuse() *Refuse {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Refuse); ok {
-			return x.Refuse
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetPrepare() *Prepare {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Prepare); ok {
-			return x.Prepare
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetVote() *Vote {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Vote); ok {
-			return x.Vote
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetCommit() bool {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Commit); ok {
-			return x.Commit
-		}
-	}
-	return false
-}
-
-func (x *Envelope) GetAck() *Empty {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Ack); ok {
-			return x.Ack
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetQuery() *Empty {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Query); ok {
-			return x.Query
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetRecall() *Claims {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Recall); ok {
-			return x.Recall
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetList() *List {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_List); ok {
-			return x.List
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetHeld() *Held {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Held); ok {
-			return x.Held
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetReceipt() *Receipt {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Receipt); ok {
-			return x.Receipt
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetFloor() uint32 {
-	if x != nil {
-		return x.Floor
-	}
-	return 0
-}
-
-func (x *Envelope) GetExtraNs() int64 {
-	if x != nil {
-		return x.ExtraNs
-	}
-	return 0
-}
-
-func (x *Envelope) GetRoom() uint32 {
-	if x != nil {
-		return x.Room
-	}
-	return 0
-}
-
-func (x *Envelope) GetReceipts() bool {
-	if x != nil {
-		return x.Receipts
-	}
-	return false
-}
-
-type isEnvelope_Body interface {
-	isEnvelope_Body()
-}
-
-type Envelope_Offer struct {
-	Offer *Offer `protobuf:"bytes,4,opt,name=offer,proto3,oneof"`
-}
-
-type Envelope_Admit struct {
-	Admit uint64 `protobuf:"fixed64,5,opt,name=admit,proto3,oneof"`
-}
-
-type Envelope_Refuse struct {
-	Refuse *Refuse `protobuf:"bytes,6,opt,name=refuse,proto3,oneof"`
-}
-
-type Envelope_Prepare struct {
-	Prepare *Prepare `protobuf:"bytes,7,opt,name=prepare,proto3,oneof"`
-}
-
-type Envelope_Vote struct {
-	Vote *Vote `protobuf:"bytes,8,opt,name=vote,proto3,oneof"`
-}
-
-type Envelope_Commit struct {
-	Commit bool `protobuf:"varint,9,opt,name=commit,proto3,oneof"`
-}
-
-type Envelope_Ack struct {
-	Ack *Empty `protobuf:"bytes,10,opt,name=ack,proto3,oneof"`
-}
-
-type Envelope_Query struct {
-	Query *Empty `protobuf:"bytes,11,opt,name=query,proto3,oneof"`
-}
-
-type Envelope_Recall struct {
-	Recall *Claims `protobuf:"bytes,12,opt,name=recall,proto3,oneof"`
-}
-
-type Envelope_List struct {
-	List *List `protobuf:"bytes,20,opt,name=list,proto3,oneof"`
-}
-
-type Envelope_Held struct {
-	Held *Held `protobuf:"bytes,21,opt,name=held,proto3,oneof"`
-}
-
-type Envelope_Receipt struct {
-	Receipt *Receipt `protobuf:"bytes,13,opt,name=receipt,proto3,oneof"`
-}
-
-func (*Envelope_Offer) isEnvelope_Body() {}
-
-func (*Envelope_Admit) isEnvelope_Body() {}
-
-func (*Envelope_Refuse) isEnvelope_Body() {}
-
-func (*Envelope_Prepare) isEnvelope_Body() {}
-
-func (*Envelope_Vote) isEnvelope_Body() {}
-
-func (*Envelope_Commit) isEnvelope_Body() {}
-
-func (*Envelope_Ack) isEnvelope_Body() {}
-
-func (*Envelope_Query) isEnvelope_Body() {}
-
-func (*Envelope_Recall) isEnvelope_Body() {}
-
-func (*Envelope_List) isEnvelope_Body() {}
-
-func (*Envelope_Held) isEnvelope_Body() {}
-
-func (*Envelope_Receipt) isEnvelope_Body() {}
-
-type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Served        uint32                 `protobuf:"varint,1,opt,name=served,proto3" json:"served,omitempty"`
-	Ended         uint32                 `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
-	Unconfirmed   uint32                 `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	Why           *Reason                `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Receipt) Reset() {
-	*x = Receipt{}
-	mi := &file_relay_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Receipt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Receipt) ProtoMessage() {}
-
-func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
-func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Receipt) GetServed() uint32 {
-	if x != nil {
-		return x.Served
-	}
-	return 0
-}
-
-func (x *Receipt) GetEnded() uint32 {
-	if x != nil {
-		return x.Ended
-	}
-	return 0
-}
-
-func (x *Receipt) GetUnconfirmed() uint32 {
-	if x != nil {
-		return x.Unconfirmed
-	}
-	return 0
-}
-
-func (x *Receipt) GetWhy() *Reason {
-	if x != nil {
-		return x.Why
-	}
-	return nil
-}
-
 type Peer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addr          []byte                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
@@ -2143,7 +1777,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +1789,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +1802,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -2196,7 +1830,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +1842,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +1855,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -2234,98 +1868,6 @@ func (x *Claims) GetBuckets() []uint32 {
 func (x *Claims) GetEpochs() []uint32 {
 	if x != nil {
 		return x.Epochs
-	}
-	return nil
-}
-
-type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        *Claims                `protobuf:"bytes,1,opt,name=claims,proto3" json:"claims,omitempty"`
-	FollowUp      bool                   `protobuf:"varint,2,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
-	Demand        []*Demand              `protobuf:"bytes,3,rep,name=demand,proto3" json:"demand,omitempty"`
-	Patient       bool                   `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
-	Services      []*Demand              `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
-	AllServices   bool                   `protobuf:"varint,6,opt,name=all_services,json=allServices,proto3" json:"all_services,omitempty"`
-	OpenPorts     []uint32               `protobuf:"varint,15,rep,packed,name=open_ports,json=openPorts,proto3" json:"open_ports,omitempty"` // as in a ProbeRequest
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Offer) Reset() {
-	*x = Offer{}
-	mi := &file_relay_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Offer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Offer) ProtoMessage() {}
-
-func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
-func (*Offer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *Offer) GetClaims() *Claims {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-func (x *Offer) GetFollowUp() bool {
-	if x != nil {
-		return x.FollowUp
-	}
-	return false
-}
-
-func (x *Offer) GetDemand() []*Demand {
-	if x != nil {
-		return x.Demand
-	}
-	return nil
-}
-
-func (x *Offer) GetPatient() bool {
-	if x != nil {
-		return x.Patient
-	}
-	return false
-}
-
-func (x *Offer) GetServices() []*Demand {
-	if x != nil {
-		return x.Services
-	}
-	return nil
-}
-
-func (x *Offer) GetAllServices() bool {
-	if x != nil {
-		return x.AllServices
-	}
-	return false
-}
-
-func (x *Offer) GetOpenPorts() []uint32 {
-	if x != nil {
-		return x.OpenPorts
 	}
 	return nil
 }
@@ -2345,7 +1887,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +1899,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +1912,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -2422,904 +1964,6 @@ func (x *Demand) GetRoutes() uint64 {
 	return 0
 }
 
-type Refuse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        *Reason                `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Owner         []byte                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Disowned      bool                   `protobuf:"varint,4,opt,name=disowned,proto3" json:"disowned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Refuse) Reset() {
-	*x = Refuse{}
-	mi := &file_relay_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Refuse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Refuse) ProtoMessage() {}
-
-func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
-func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *Refuse) GetReason() *Reason {
-	if x != nil {
-		return x.Reason
-	}
-	return nil
-}
-
-func (x *Refuse) GetOwner() []byte {
-	if x != nil {
-		return x.Owner
-	}
-	return nil
-}
-
-func (x *Refuse) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Refuse) GetDisowned() bool {
-	if x != nil {
-		return x.Disowned
-	}
-	return false
-}
-
-type Prepare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Conns         []*Conn                `protobuf:"bytes,1,rep,name=conns,proto3" json:"conns,omitempty"`
-	Stragglers    []*Straggler           `protobuf:"bytes,2,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
-	Ended         []*Ended               `protobuf:"bytes,3,rep,name=ended,proto3" json:"ended,omitempty"`
-	WaitedNs      int64                  `protobuf:"varint,4,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
-	Quiet         []*Quiet               `protobuf:"bytes,5,rep,name=quiet,proto3" json:"quiet,omitempty"`
-	Earlier       []*Ended               `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	Openings      []*Opening             `protobuf:"bytes,7,rep,name=openings,proto3" json:"openings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Prepare) Reset() {
-	*x = Prepare{}
-	mi := &file_relay_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Prepare) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Prepare) ProtoMessage() {}
-
-func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
-func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *Prepare) GetConns() []*Conn {
-	if x != nil {
-		return x.Conns
-	}
-	return nil
-}
-
-func (x *Prepare) GetStragglers() []*Straggler {
-	if x != nil {
-		return x.Stragglers
-	}
-	return nil
-}
-
-func (x *Prepare) GetEnded() []*Ended {
-	if x != nil {
-		return x.Ended
-	}
-	return nil
-}
-
-func (x *Prepare) GetWaitedNs() int64 {
-	if x != nil {
-		return x.WaitedNs
-	}
-	return 0
-}
-
-func (x *Prepare) GetQuiet() []*Quiet {
-	if x != nil {
-		return x.Quiet
-	}
-	return nil
-}
-
-func (x *Prepare) GetEarlier() []*Ended {
-	if x != nil {
-		return x.Earlier
-	}
-	return nil
-}
-
-func (x *Prepare) GetOpenings() []*Opening {
-	if x != nil {
-		return x.Openings
-	}
-	return nil
-}
-
-type Opening struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
-	Terms         []byte                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"` // steering.Terms, each field in turn, big-endian
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Opening) Reset() {
-	*x = Opening{}
-	mi := &file_relay_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Opening) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Opening) ProtoMessage() {}
-
-func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
-func (*Opening) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *Opening) GetFlow() []byte {
-	if x != nil {
-		return x.Flow
-	}
-	return nil
-}
-
-func (x *Opening) GetTerms() []byte {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
-type Conn struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those of the whole group, end to end. An agent that knows no groups finds more than one malformed, and so takes no part of one.
-	Flows         []byte `protobuf:"bytes,1,opt,name=flows,proto3" json:"flows,omitempty"`
-	Epoch         uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Snapshot      []byte `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`  // a Frozen
-	Service       string `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`    // address:port, if the group's client has been closed
-	Wildcard      bool   `protobuf:"varint,6,opt,name=wildcard,proto3" json:"wildcard,omitempty"` // as in Demand
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Conn) Reset() {
-	*x = Conn{}
-	mi := &file_relay_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Conn) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Conn) ProtoMessage() {}
-
-func (x *Conn) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Conn.ProtoReflect.Descriptor instead.
-func (*Conn) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *Conn) GetFlows() []byte {
-	if x != nil {
-		return x.Flows
-	}
-	return nil
-}
-
-func (x *Conn) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Conn) GetSnapshot() []byte {
-	if x != nil {
-		return x.Snapshot
-	}
-	return nil
-}
-
-func (x *Conn) GetService() string {
-	if x != nil {
-		return x.Service
-	}
-	return ""
-}
-
-func (x *Conn) GetWildcard() bool {
-	if x != nil {
-		return x.Wildcard
-	}
-	return false
-}
-
-type Straggler struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Holder        []byte                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Straggler) Reset() {
-	*x = Straggler{}
-	mi := &file_relay_proto_msgTypes[30]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Straggler) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Straggler) ProtoMessage() {}
-
-func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[30]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
-func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{30}
-}
-
-func (x *Straggler) GetFlow() []byte {
-	if x != nil {
-		return x.Flow
-	}
-	return nil
-}
-
-func (x *Straggler) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Straggler) GetHolder() []byte {
-	if x != nil {
-		return x.Holder
-	}
-	return nil
-}
-
-type Quiet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        uint32                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Holders       []*Peer                `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Quiet) Reset() {
-	*x = Quiet{}
-	mi := &file_relay_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Quiet) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Quiet) ProtoMessage() {}
-
-func (x *Quiet) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Quiet.ProtoReflect.Descriptor instead.
-func (*Quiet) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *Quiet) GetBucket() uint32 {
-	if x != nil {
-		return x.Bucket
-	}
-	return 0
-}
-
-func (x *Quiet) GetHolders() []*Peer {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
-}
-
-type List struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *Claims                `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	Superseded    [][]byte               `protobuf:"bytes,2,rep,name=superseded,proto3" json:"superseded,omitempty"`
-	Rivals        [][]byte               `protobuf:"bytes,3,rep,name=rivals,proto3" json:"rivals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *List) Reset() {
-	*x = List{}
-	mi := &file_relay_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *List) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*List) ProtoMessage() {}
-
-func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use List.ProtoReflect.Descriptor instead.
-func (*List) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *List) GetClaim() *Claims {
-	if x != nil {
-		return x.Claim
-	}
-	return nil
-}
-
-func (x *List) GetSuperseded() [][]byte {
-	if x != nil {
-		return x.Superseded
-	}
-	return nil
-}
-
-func (x *List) GetRivals() [][]byte {
-	if x != nil {
-		return x.Rivals
-	}
-	return nil
-}
-
-type Held struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *Claims                `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	Flows         []*HeldFlow            `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
-	Reclaim       bool                   `protobuf:"varint,3,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
-	Ended         []*Ended               `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Held) Reset() {
-	*x = Held{}
-	mi := &file_relay_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Held) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Held) ProtoMessage() {}
-
-func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Held.ProtoReflect.Descriptor instead.
-func (*Held) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *Held) GetClaim() *Claims {
-	if x != nil {
-		return x.Claim
-	}
-	return nil
-}
-
-func (x *Held) GetFlows() []*HeldFlow {
-	if x != nil {
-		return x.Flows
-	}
-	return nil
-}
-
-func (x *Held) GetReclaim() bool {
-	if x != nil {
-		return x.Reclaim
-	}
-	return false
-}
-
-func (x *Held) GetEnded() []*Ended {
-	if x != nil {
-		return x.Ended
-	}
-	return nil
-}
-
-type HeldFlow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
-	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`
-	AgeNs         int64                  `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
-	Hearing       uint32                 `protobuf:"varint,4,opt,name=hearing,proto3" json:"hearing,omitempty"`
-	Oldest        bool                   `protobuf:"varint,5,opt,name=oldest,proto3" json:"oldest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeldFlow) Reset() {
-	*x = HeldFlow{}
-	mi := &file_relay_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeldFlow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeldFlow) ProtoMessage() {}
-
-func (x *HeldFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeldFlow.ProtoReflect.Descriptor instead.
-func (*HeldFlow) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *HeldFlow) GetFlow() []byte {
-	if x != nil {
-		return x.Flow
-	}
-	return nil
-}
-
-func (x *HeldFlow) GetState() uint32 {
-	if x != nil {
-		return x.State
-	}
-	return 0
-}
-
-func (x *HeldFlow) GetAgeNs() int64 {
-	if x != nil {
-		return x.AgeNs
-	}
-	return 0
-}
-
-func (x *HeldFlow) GetHearing() uint32 {
-	if x != nil {
-		return x.Hearing
-	}
-	return 0
-}
-
-func (x *HeldFlow) GetOldest() bool {
-	if x != nil {
-		return x.Oldest
-	}
-	return false
-}
-
-type Ended struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
-	ForNs         int64                  `protobuf:"varint,2,opt,name=for_ns,json=forNs,proto3" json:"for_ns,omitempty"`
-	Ack           uint32                 `protobuf:"varint,4,opt,name=ack,proto3" json:"ack,omitempty"`
-	Clock         uint32                 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	Seq           uint32                 `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Ended) Reset() {
-	*x = Ended{}
-	mi := &file_relay_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Ended) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Ended) ProtoMessage() {}
-
-func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Ended.ProtoReflect.Descriptor instead.
-func (*Ended) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *Ended) GetFlow() []byte {
-	if x != nil {
-		return x.Flow
-	}
-	return nil
-}
-
-func (x *Ended) GetForNs() int64 {
-	if x != nil {
-		return x.ForNs
-	}
-	return 0
-}
-
-func (x *Ended) GetAck() uint32 {
-	if x != nil {
-		return x.Ack
-	}
-	return 0
-}
-
-func (x *Ended) GetClock() uint32 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
-}
-
-func (x *Ended) GetSeq() uint32 {
-	if x != nil {
-		return x.Seq
-	}
-	return 0
-}
-
-type Vote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refused       []*Refusal             `protobuf:"bytes,1,rep,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Vote) Reset() {
-	*x = Vote{}
-	mi := &file_relay_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Vote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Vote) ProtoMessage() {}
-
-func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
-func (*Vote) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *Vote) GetRefused() []*Refusal {
-	if x != nil {
-		return x.Refused
-	}
-	return nil
-}
-
-type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flow          []byte                 `protobuf:"bytes,1,opt,name=flow,proto3" json:"flow,omitempty"`
-	Reason        *Reason                `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Refusal) Reset() {
-	*x = Refusal{}
-	mi := &file_relay_proto_msgTypes[37]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Refusal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Refusal) ProtoMessage() {}
-
-func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[37]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
-func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{37}
-}
-
-func (x *Refusal) GetFlow() []byte {
-	if x != nil {
-		return x.Flow
-	}
-	return nil
-}
-
-func (x *Refusal) GetReason() *Reason {
-	if x != nil {
-		return x.Reason
-	}
-	return nil
-}
-
-type Frozen struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Socket        []byte                 `protobuf:"bytes,1,opt,name=socket,proto3" json:"socket,omitempty"` // a repair.Snapshot
-	Cargo         *workerlink.Cargo      `protobuf:"bytes,2,opt,name=cargo,proto3" json:"cargo,omitempty"`
-	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"` // only a worker of this user's, or of root's, may be given it
-	Legs          []*Frozen              `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"` // with no user or legs of their own
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Frozen) Reset() {
-	*x = Frozen{}
-	mi := &file_relay_proto_msgTypes[38]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Frozen) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Frozen) ProtoMessage() {}
-
-func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[38]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
-func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{38}
-}
-
-func (x *Frozen) GetSocket() []byte {
-	if x != nil {
-		return x.Socket
-	}
-	return nil
-}
-
-func (x *Frozen) GetCargo() *workerlink.Cargo {
-	if x != nil {
-		return x.Cargo
-	}
-	return nil
-}
-
-func (x *Frozen) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *Frozen) GetLegs() []*Frozen {
-	if x != nil {
-		return x.Legs
-	}
-	return nil
-}
-
-// A Ticket is what a worker keeps for the agent while it has a socket suspended.
-type Ticket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Adopted       bool                   `protobuf:"varint,1,opt,name=adopted,proto3" json:"adopted,omitempty"`
-	Socket        []byte                 `protobuf:"bytes,2,opt,name=socket,proto3" json:"socket,omitempty"` // a repair.Snapshot, if the socket is dormant
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Ticket) Reset() {
-	*x = Ticket{}
-	mi := &file_relay_proto_msgTypes[39]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Ticket) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Ticket) ProtoMessage() {}
-
-func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[39]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
-func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{39}
-}
-
-func (x *Ticket) GetAdopted() bool {
-	if x != nil {
-		return x.Adopted
-	}
-	return false
-}
-
-func (x *Ticket) GetSocket() []byte {
-	if x != nil {
-		return x.Socket
-	}
-	return nil
-}
-
 type Holdings struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Owner          *Peer                  `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -3337,7 +1981,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[40]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +1993,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[40]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +2006,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{40}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -3438,7 +2082,7 @@ type StoredCommit struct {
 
 func (x *StoredCommit) Reset() {
 	*x = StoredCommit{}
-	mi := &file_relay_proto_msgTypes[41]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +2094,7 @@ func (x *StoredCommit) String() string {
 func (*StoredCommit) ProtoMessage() {}
 
 func (x *StoredCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[41]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +2107,7 @@ func (x *StoredCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommit.ProtoReflect.Descriptor instead.
 func (*StoredCommit) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{41}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredCommit) GetTarget() *Peer {
@@ -3490,7 +2134,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[42]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +2146,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[42]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +2159,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{42}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -3543,7 +2187,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[43]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +2199,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[43]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +2212,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{43}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -3797,49 +2441,13 @@ const file_relay_proto_rawDesc = "" +
 	"\x06MOVING\x10\x01\x12\x1a\n" +
 	"\x16WAITING_FOR_STRAGGLERS\x10\x02\x12\x16\n" +
 	"\x12WAITING_FOR_FRONTS\x10\x03\x12\b\n" +
-	"\x04DONE\x10\x04\"\xbc\x05\n" +
-	"\bEnvelope\x12%\n" +
-	"\x04from\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x04from\x12!\n" +
-	"\x02to\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x02to\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x06R\x02id\x12*\n" +
-	"\x05offer\x18\x04 \x01(\v2\x12.relay.fleet.OfferH\x00R\x05offer\x12\x16\n" +
-	"\x05admit\x18\x05 \x01(\x06H\x00R\x05admit\x12-\n" +
-	"\x06refuse\x18\x06 \x01(\v2\x13.relay.fleet.RefuseH\x00R\x06refuse\x120\n" +
-	"\aprepare\x18\a \x01(\v2\x14.relay.fleet.PrepareH\x00R\aprepare\x12'\n" +
-	"\x04vote\x18\b \x01(\v2\x11.relay.fleet.VoteH\x00R\x04vote\x12\x18\n" +
-	"\x06commit\x18\t \x01(\bH\x00R\x06commit\x12&\n" +
-	"\x03ack\x18\n" +
-	" \x01(\v2\x12.relay.fleet.EmptyH\x00R\x03ack\x12*\n" +
-	"\x05query\x18\v \x01(\v2\x12.relay.fleet.EmptyH\x00R\x05query\x12-\n" +
-	"\x06recall\x18\f \x01(\v2\x13.relay.fleet.ClaimsH\x00R\x06recall\x12'\n" +
-	"\x04list\x18\x14 \x01(\v2\x11.relay.fleet.ListH\x00R\x04list\x12'\n" +
-	"\x04held\x18\x15 \x01(\v2\x11.relay.fleet.HeldH\x00R\x04held\x120\n" +
-	"\areceipt\x18\r \x01(\v2\x14.relay.fleet.ReceiptH\x00R\areceipt\x12\x14\n" +
-	"\x05floor\x18\x16 \x01(\rR\x05floor\x12\x19\n" +
-	"\bextra_ns\x18\x1e \x01(\x03R\aextraNs\x12\x12\n" +
-	"\x04room\x18\x1f \x01(\rR\x04room\x12\x1a\n" +
-	"\breceipts\x18\x0e \x01(\bR\breceiptsB\x06\n" +
-	"\x04body\"\x80\x01\n" +
-	"\aReceipt\x12\x16\n" +
-	"\x06served\x18\x01 \x01(\rR\x06served\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\rR\x05ended\x12 \n" +
-	"\vunconfirmed\x18\x03 \x01(\rR\vunconfirmed\x12%\n" +
-	"\x03why\x18\x04 \x01(\v2\x13.relay.fleet.ReasonR\x03why\"<\n" +
+	"\x04DONE\x10\x04\"<\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\fR\x04addr\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\":\n" +
 	"\x06Claims\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\x8b\x02\n" +
-	"\x05Offer\x12+\n" +
-	"\x06claims\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1b\n" +
-	"\tfollow_up\x18\x02 \x01(\bR\bfollowUp\x12+\n" +
-	"\x06demand\x18\x03 \x03(\v2\x13.relay.fleet.DemandR\x06demand\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\x12/\n" +
-	"\bservices\x18\x05 \x03(\v2\x13.relay.fleet.DemandR\bservices\x12!\n" +
-	"\fall_services\x18\x06 \x01(\bR\vallServices\x12\x1d\n" +
-	"\n" +
-	"open_ports\x18\x0f \x03(\rR\topenPorts\"\xa2\x01\n" +
+	"\x06epochs\x18\x02 \x03(\rR\x06epochs\"\xa2\x01\n" +
 	"\x06Demand\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
 	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x10\n" +
@@ -3847,74 +2455,7 @@ const file_relay_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
 	"\x05bound\x18\x05 \x01(\bR\x05bound\x12\x1a\n" +
 	"\bwildcard\x18\x06 \x01(\bR\bwildcard\x12\x16\n" +
-	"\x06routes\x18\a \x01(\x06R\x06routes\"}\n" +
-	"\x06Refuse\x12+\n" +
-	"\x06reason\x18\x01 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\bdisowned\x18\x04 \x01(\bR\bdisowned\"\xbb\x02\n" +
-	"\aPrepare\x12'\n" +
-	"\x05conns\x18\x01 \x03(\v2\x11.relay.fleet.ConnR\x05conns\x126\n" +
-	"\n" +
-	"stragglers\x18\x02 \x03(\v2\x16.relay.fleet.StragglerR\n" +
-	"stragglers\x12(\n" +
-	"\x05ended\x18\x03 \x03(\v2\x12.relay.fleet.EndedR\x05ended\x12\x1b\n" +
-	"\twaited_ns\x18\x04 \x01(\x03R\bwaitedNs\x12(\n" +
-	"\x05quiet\x18\x05 \x03(\v2\x12.relay.fleet.QuietR\x05quiet\x12,\n" +
-	"\aearlier\x18\x06 \x03(\v2\x12.relay.fleet.EndedR\aearlier\x120\n" +
-	"\bopenings\x18\a \x03(\v2\x14.relay.fleet.OpeningR\bopenings\"3\n" +
-	"\aOpening\x12\x12\n" +
-	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
-	"\x05terms\x18\x02 \x01(\fR\x05terms\"\x8a\x01\n" +
-	"\x04Conn\x12\x14\n" +
-	"\x05flows\x18\x01 \x01(\fR\x05flows\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\fR\bsnapshot\x12\x18\n" +
-	"\aservice\x18\x05 \x01(\tR\aservice\x12\x1a\n" +
-	"\bwildcard\x18\x06 \x01(\bR\bwildcardJ\x04\b\x04\x10\x05\"M\n" +
-	"\tStraggler\x12\x12\n" +
-	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\fR\x06holder\"L\n" +
-	"\x05Quiet\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12+\n" +
-	"\aholders\x18\x02 \x03(\v2\x11.relay.fleet.PeerR\aholders\"i\n" +
-	"\x04List\x12)\n" +
-	"\x05claim\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x05claim\x12\x1e\n" +
-	"\n" +
-	"superseded\x18\x02 \x03(\fR\n" +
-	"superseded\x12\x16\n" +
-	"\x06rivals\x18\x03 \x03(\fR\x06rivals\"\xa2\x01\n" +
-	"\x04Held\x12)\n" +
-	"\x05claim\x18\x01 \x01(\v2\x13.relay.fleet.ClaimsR\x05claim\x12+\n" +
-	"\x05flows\x18\x02 \x03(\v2\x15.relay.fleet.HeldFlowR\x05flows\x12\x18\n" +
-	"\areclaim\x18\x03 \x01(\bR\areclaim\x12(\n" +
-	"\x05ended\x18\x04 \x03(\v2\x12.relay.fleet.EndedR\x05ended\"}\n" +
-	"\bHeldFlow\x12\x12\n" +
-	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\x12\x15\n" +
-	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12\x18\n" +
-	"\ahearing\x18\x04 \x01(\rR\ahearing\x12\x16\n" +
-	"\x06oldest\x18\x05 \x01(\bR\x06oldest\"r\n" +
-	"\x05Ended\x12\x12\n" +
-	"\x04flow\x18\x01 \x01(\fR\x04flow\x12\x15\n" +
-	"\x06for_ns\x18\x02 \x01(\x03R\x05forNs\x12\x10\n" +
-	"\x03ack\x18\x04 \x01(\rR\x03ack\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\rR\x05clock\x12\x10\n" +
-	"\x03seq\x18\x06 \x01(\rR\x03seqJ\x04\b\x03\x10\x04\"6\n" +
-	"\x04Vote\x12.\n" +
-	"\arefused\x18\x01 \x03(\v2\x14.relay.fleet.RefusalR\arefused\"J\n" +
-	"\aRefusal\x12\x12\n" +
-	"\x04flow\x18\x01 \x01(\fR\x04flow\x12+\n" +
-	"\x06reason\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06reason\"\x88\x01\n" +
-	"\x06Frozen\x12\x16\n" +
-	"\x06socket\x18\x01 \x01(\fR\x06socket\x12)\n" +
-	"\x05cargo\x18\x02 \x01(\v2\x13.relay.worker.CargoR\x05cargo\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\x12'\n" +
-	"\x04legs\x18\x04 \x03(\v2\x13.relay.fleet.FrozenR\x04legs\":\n" +
-	"\x06Ticket\x12\x18\n" +
-	"\aadopted\x18\x01 \x01(\bR\aadopted\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\fR\x06socket\"\x9a\x03\n" +
+	"\x06routes\x18\a \x01(\x06R\x06routes\"\x9a\x03\n" +
 	"\bHoldings\x12'\n" +
 	"\x05owner\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x05owner\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12.\n" +
@@ -3934,9 +2475,8 @@ const file_relay_proto_rawDesc = "" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\xc2\x05\n" +
-	"\x05Agent\x126\n" +
-	"\aDeliver\x12\x15.relay.fleet.Envelope\x1a\x12.relay.fleet.Empty(\x01\x128\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x8a\x05\n" +
+	"\x05Agent\x128\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12>\n" +
 	"\x05Probe\x12\x19.relay.fleet.ProbeRequest\x1a\x1a.relay.fleet.GatewayStatus\x12:\n" +
 	"\bArrivals\x12\x11.relay.fleet.Peer\x1a\x1b.relay.fleet.ArrivalsReport\x12;\n" +
@@ -3965,7 +2505,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_relay_proto_goTypes = []any{
 	(Reason_Code)(0),          // 0: relay.fleet.Reason.Code
 	(Progress_Phase)(0),       // 1: relay.fleet.Progress.Phase
@@ -3989,136 +2529,84 @@ var file_relay_proto_goTypes = []any{
 	(*ProxyReport)(nil),       // 19: relay.fleet.ProxyReport
 	(*MoveRequest)(nil),       // 20: relay.fleet.MoveRequest
 	(*Progress)(nil),          // 21: relay.fleet.Progress
-	(*Envelope)(nil),          // 22: relay.fleet.Envelope
-	(*Receipt)(nil),           // 23: relay.fleet.Receipt
-	(*Peer)(nil),              // 24: relay.fleet.Peer
-	(*Claims)(nil),            // 25: relay.fleet.Claims
-	(*Offer)(nil),             // 26: relay.fleet.Offer
-	(*Demand)(nil),            // 27: relay.fleet.Demand
-	(*Refuse)(nil),            // 28: relay.fleet.Refuse
-	(*Prepare)(nil),           // 29: relay.fleet.Prepare
-	(*Opening)(nil),           // 30: relay.fleet.Opening
-	(*Conn)(nil),              // 31: relay.fleet.Conn
-	(*Straggler)(nil),         // 32: relay.fleet.Straggler
-	(*Quiet)(nil),             // 33: relay.fleet.Quiet
-	(*List)(nil),              // 34: relay.fleet.List
-	(*Held)(nil),              // 35: relay.fleet.Held
-	(*HeldFlow)(nil),          // 36: relay.fleet.HeldFlow
-	(*Ended)(nil),             // 37: relay.fleet.Ended
-	(*Vote)(nil),              // 38: relay.fleet.Vote
-	(*Refusal)(nil),           // 39: relay.fleet.Refusal
-	(*Frozen)(nil),            // 40: relay.fleet.Frozen
-	(*Ticket)(nil),            // 41: relay.fleet.Ticket
-	(*Holdings)(nil),          // 42: relay.fleet.Holdings
-	(*StoredCommit)(nil),      // 43: relay.fleet.StoredCommit
-	(*Change)(nil),            // 44: relay.fleet.Change
-	(*Intents)(nil),           // 45: relay.fleet.Intents
-	nil,                       // 46: relay.fleet.GatewayStatus.CountersEntry
-	nil,                       // 47: relay.fleet.GatewayStatus.RoomEntry
-	nil,                       // 48: relay.fleet.GatewayStatus.PortsEntry
-	(*workerlink.Report)(nil), // 49: relay.worker.Report
-	(*workerlink.Cargo)(nil),  // 50: relay.worker.Cargo
+	(*Peer)(nil),              // 22: relay.fleet.Peer
+	(*Claims)(nil),            // 23: relay.fleet.Claims
+	(*Demand)(nil),            // 24: relay.fleet.Demand
+	(*Holdings)(nil),          // 25: relay.fleet.Holdings
+	(*StoredCommit)(nil),      // 26: relay.fleet.StoredCommit
+	(*Change)(nil),            // 27: relay.fleet.Change
+	(*Intents)(nil),           // 28: relay.fleet.Intents
+	nil,                       // 29: relay.fleet.GatewayStatus.CountersEntry
+	nil,                       // 30: relay.fleet.GatewayStatus.RoomEntry
+	nil,                       // 31: relay.fleet.GatewayStatus.PortsEntry
+	(*workerlink.Report)(nil), // 32: relay.worker.Report
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
 	5,  // 1: relay.fleet.FrontStatus.build:type_name -> relay.fleet.Build
 	6,  // 2: relay.fleet.Build.newest:type_name -> relay.fleet.Versions
 	6,  // 3: relay.fleet.Build.pinned:type_name -> relay.fleet.Versions
-	27, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
+	24, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
 	3,  // 6: relay.fleet.ArrivalsReport.cut_off:type_name -> relay.fleet.Reason
 	3,  // 7: relay.fleet.ArrivalsReport.doubt:type_name -> relay.fleet.Reason
-	24, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	22, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
 	3,  // 9: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	46, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	47, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
-	48, // 12: relay.fleet.GatewayStatus.ports:type_name -> relay.fleet.GatewayStatus.PortsEntry
+	29, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	30, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	31, // 12: relay.fleet.GatewayStatus.ports:type_name -> relay.fleet.GatewayStatus.PortsEntry
 	9,  // 13: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
 	5,  // 14: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
 	14, // 15: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
 	15, // 16: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
 	3,  // 17: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
 	19, // 18: relay.fleet.ProxyReports.reports:type_name -> relay.fleet.ProxyReport
-	49, // 19: relay.fleet.ProxyReport.report:type_name -> relay.worker.Report
+	32, // 19: relay.fleet.ProxyReport.report:type_name -> relay.worker.Report
 	1,  // 20: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
 	3,  // 21: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
 	3,  // 22: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	24, // 23: relay.fleet.Envelope.from:type_name -> relay.fleet.Peer
-	24, // 24: relay.fleet.Envelope.to:type_name -> relay.fleet.Peer
-	26, // 25: relay.fleet.Envelope.offer:type_name -> relay.fleet.Offer
-	28, // 26: relay.fleet.Envelope.refuse:type_name -> relay.fleet.Refuse
-	29, // 27: relay.fleet.Envelope.prepare:type_name -> relay.fleet.Prepare
-	38, // 28: relay.fleet.Envelope.vote:type_name -> relay.fleet.Vote
-	2,  // 29: relay.fleet.Envelope.ack:type_name -> relay.fleet.Empty
-	2,  // 30: relay.fleet.Envelope.query:type_name -> relay.fleet.Empty
-	25, // 31: relay.fleet.Envelope.recall:type_name -> relay.fleet.Claims
-	34, // 32: relay.fleet.Envelope.list:type_name -> relay.fleet.List
-	35, // 33: relay.fleet.Envelope.held:type_name -> relay.fleet.Held
-	23, // 34: relay.fleet.Envelope.receipt:type_name -> relay.fleet.Receipt
-	3,  // 35: relay.fleet.Receipt.why:type_name -> relay.fleet.Reason
-	25, // 36: relay.fleet.Offer.claims:type_name -> relay.fleet.Claims
-	27, // 37: relay.fleet.Offer.demand:type_name -> relay.fleet.Demand
-	27, // 38: relay.fleet.Offer.services:type_name -> relay.fleet.Demand
-	3,  // 39: relay.fleet.Refuse.reason:type_name -> relay.fleet.Reason
-	31, // 40: relay.fleet.Prepare.conns:type_name -> relay.fleet.Conn
-	32, // 41: relay.fleet.Prepare.stragglers:type_name -> relay.fleet.Straggler
-	37, // 42: relay.fleet.Prepare.ended:type_name -> relay.fleet.Ended
-	33, // 43: relay.fleet.Prepare.quiet:type_name -> relay.fleet.Quiet
-	37, // 44: relay.fleet.Prepare.earlier:type_name -> relay.fleet.Ended
-	30, // 45: relay.fleet.Prepare.openings:type_name -> relay.fleet.Opening
-	24, // 46: relay.fleet.Quiet.holders:type_name -> relay.fleet.Peer
-	25, // 47: relay.fleet.List.claim:type_name -> relay.fleet.Claims
-	25, // 48: relay.fleet.Held.claim:type_name -> relay.fleet.Claims
-	36, // 49: relay.fleet.Held.flows:type_name -> relay.fleet.HeldFlow
-	37, // 50: relay.fleet.Held.ended:type_name -> relay.fleet.Ended
-	39, // 51: relay.fleet.Vote.refused:type_name -> relay.fleet.Refusal
-	3,  // 52: relay.fleet.Refusal.reason:type_name -> relay.fleet.Reason
-	50, // 53: relay.fleet.Frozen.cargo:type_name -> relay.worker.Cargo
-	40, // 54: relay.fleet.Frozen.legs:type_name -> relay.fleet.Frozen
-	24, // 55: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	25, // 56: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	45, // 57: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	25, // 58: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	25, // 59: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	43, // 60: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	24, // 61: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	42, // 62: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	42, // 63: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	24, // 64: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	25, // 65: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	22, // 66: relay.fleet.Agent.Deliver:input_type -> relay.fleet.Envelope
-	2,  // 67: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 68: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	24, // 69: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
-	12, // 70: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	20, // 71: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 72: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 73: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	12, // 74: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	15, // 75: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	15, // 76: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
-	2,  // 77: relay.fleet.Agent.Proxies:input_type -> relay.fleet.Empty
-	2,  // 78: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 79: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	2,  // 80: relay.fleet.Agent.Deliver:output_type -> relay.fleet.Empty
-	11, // 81: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	11, // 82: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	10, // 83: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
-	21, // 84: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	21, // 85: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 86: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	21, // 87: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	13, // 88: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	17, // 89: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	16, // 90: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
-	18, // 91: relay.fleet.Agent.Proxies:output_type -> relay.fleet.ProxyReports
-	4,  // 92: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 93: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	80, // [80:94] is the sub-list for method output_type
-	66, // [66:80] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	22, // 23: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	23, // 24: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	28, // 25: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	23, // 26: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	23, // 27: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	26, // 28: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	22, // 29: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	25, // 30: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	25, // 31: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	22, // 32: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	23, // 33: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	2,  // 34: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 35: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	22, // 36: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
+	12, // 37: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	20, // 38: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 39: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 40: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	12, // 41: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	15, // 42: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	15, // 43: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 44: relay.fleet.Agent.Proxies:input_type -> relay.fleet.Empty
+	2,  // 45: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 46: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	11, // 47: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	11, // 48: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	10, // 49: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
+	21, // 50: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	21, // 51: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 52: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	21, // 53: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	13, // 54: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	17, // 55: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	16, // 56: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	18, // 57: relay.fleet.Agent.Proxies:output_type -> relay.fleet.ProxyReports
+	4,  // 58: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 59: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	47, // [47:60] is the sub-list for method output_type
+	34, // [34:47] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -4126,27 +2614,13 @@ func file_relay_proto_init() {
 	if File_relay_proto != nil {
 		return
 	}
-	file_relay_proto_msgTypes[20].OneofWrappers = []any{
-		(*Envelope_Offer)(nil),
-		(*Envelope_Admit)(nil),
-		(*Envelope_Refuse)(nil),
-		(*Envelope_Prepare)(nil),
-		(*Envelope_Vote)(nil),
-		(*Envelope_Commit)(nil),
-		(*Envelope_Ack)(nil),
-		(*Envelope_Query)(nil),
-		(*Envelope_Recall)(nil),
-		(*Envelope_List)(nil),
-		(*Envelope_Held)(nil),
-		(*Envelope_Receipt)(nil),
-	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

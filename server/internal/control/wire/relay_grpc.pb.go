@@ -21,7 +21,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Agent_Deliver_FullMethodName  = "/relay.fleet.Agent/Deliver"
 	Agent_Status_FullMethodName   = "/relay.fleet.Agent/Status"
 	Agent_Probe_FullMethodName    = "/relay.fleet.Agent/Probe"
 	Agent_Arrivals_FullMethodName = "/relay.fleet.Agent/Arrivals"
@@ -39,8 +38,6 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type AgentClient interface {
-	// Deliver carries messages of the handoff protocol, one way, in a fleet below wire version 4. Its answer says that all of them have arrived.
-	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayStatus, error)
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*GatewayStatus, error)
@@ -70,19 +67,6 @@ type agentClient struct {
 func NewAgentClient(cc grpc.ClientConnInterface) AgentClient {
 	return &agentClient{cc}
 }
-
-func (c *agentClient) Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[0], Agent_Deliver_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[Envelope, Empty]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Agent_DeliverClient = grpc.ClientStreamingClient[Envelope, Empty]
 
 func (c *agentClient) Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -116,7 +100,7 @@ func (c *agentClient) Arrivals(ctx context.Context, in *Peer, opts ...grpc.CallO
 
 func (c *agentClient) Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[1], Agent_Drain_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[0], Agent_Drain_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +119,7 @@ type Agent_DrainClient = grpc.ServerStreamingClient[Progress]
 
 func (c *agentClient) Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[2], Agent_Move_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Agent_ServiceDesc.Streams[1], Agent_Move_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -216,8 +200,6 @@ func (c *agentClient) Proxies(ctx context.Context, in *Empty, opts ...grpc.CallO
 // All implementations must embed UnimplementedAgentServer
 // for forward compatibility.
 type AgentServer interface {
-	// Deliver carries messages of the handoff protocol, one way, in a fleet below wire version 4. Its answer says that all of them have arrived.
-	Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error
 	Status(context.Context, *Empty) (*GatewayStatus, error)
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
 	Probe(context.Context, *ProbeRequest) (*GatewayStatus, error)
@@ -248,9 +230,6 @@ type AgentServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAgentServer struct{}
 
-func (UnimplementedAgentServer) Deliver(grpc.ClientStreamingServer[Envelope, Empty]) error {
-	return status.Error(codes.Unimplemented, "method Deliver not implemented")
-}
 func (UnimplementedAgentServer) Status(context.Context, *Empty) (*GatewayStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
 }
@@ -304,13 +283,6 @@ func RegisterAgentServer(s grpc.ServiceRegistrar, srv AgentServer) {
 	}
 	s.RegisterService(&Agent_ServiceDesc, srv)
 }
-
-func _Agent_Deliver_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(AgentServer).Deliver(&grpc.GenericServerStream[Envelope, Empty]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Agent_DeliverServer = grpc.ClientStreamingServer[Envelope, Empty]
 
 func _Agent_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
@@ -541,11 +513,6 @@ var Agent_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Deliver",
-			Handler:       _Agent_Deliver_Handler,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "Drain",
 			Handler:       _Agent_Drain_Handler,

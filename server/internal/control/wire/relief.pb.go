@@ -24,7 +24,7 @@ const (
 type ListenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tags          []uint32               `protobuf:"fixed32,1,rep,packed,name=tags,proto3" json:"tags,omitempty"`           // of the caller's probes
-	IdleNs        int64                  `protobuf:"varint,2,opt,name=idle_ns,json=idleNs,proto3" json:"idle_ns,omitempty"` // for which the caller has had no packet
+	IdleNs        int64                  `protobuf:"varint,3,opt,name=idle_ns,json=idleNs,proto3" json:"idle_ns,omitempty"` // for which the caller has had no packet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,7 +77,7 @@ type ListenReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Announcement  uint32                 `protobuf:"varint,1,opt,name=announcement,proto3" json:"announcement,omitempty"` // a routing.Announcement
 	Tags          []uint32               `protobuf:"fixed32,2,rep,packed,name=tags,proto3" json:"tags,omitempty"`         // those that came
-	Ways          []*Way                 `protobuf:"bytes,3,rep,name=ways,proto3" json:"ways,omitempty"`                  // by which it has had packets while the caller had none
+	Ways          []*Way                 `protobuf:"bytes,4,rep,name=ways,proto3" json:"ways,omitempty"`                  // by which it has had packets while the caller had none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,14 +189,14 @@ var File_relief_proto protoreflect.FileDescriptor
 
 const file_relief_proto_rawDesc = "" +
 	"\n" +
-	"\frelief.proto\x12\vrelay.fleet\"<\n" +
+	"\frelief.proto\x12\vrelay.fleet\"B\n" +
 	"\rListenRequest\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\aR\x04tags\x12\x17\n" +
-	"\aidle_ns\x18\x02 \x01(\x03R\x06idleNs\"k\n" +
+	"\aidle_ns\x18\x03 \x01(\x03R\x06idleNsJ\x04\b\x02\x10\x03\"q\n" +
 	"\vListenReply\x12\"\n" +
 	"\fannouncement\x18\x01 \x01(\rR\fannouncement\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\aR\x04tags\x12$\n" +
-	"\x04ways\x18\x03 \x03(\v2\x10.relay.fleet.WayR\x04ways\"-\n" +
+	"\x04ways\x18\x04 \x03(\v2\x10.relay.fleet.WayR\x04waysJ\x04\b\x03\x10\x04\"-\n" +
 	"\x03Way\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to2H\n" +

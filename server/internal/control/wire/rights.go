@@ -27,7 +27,6 @@ var callers = map[string]fleet.Roles{
 	Front_Status_FullMethodName:    anybody,
 	Host_Describe_FullMethodName:   anybody,
 
-	Agent_Deliver_FullMethodName:    gateways,
 	Agent_Arrivals_FullMethodName:   gateways,
 	Balancer_Current_FullMethodName: gateways,
 	Balancer_Reserve_FullMethodName: gateways,

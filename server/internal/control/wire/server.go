@@ -1,7 +1,7 @@
 package wire
 
 import (
-	"crypto/x509"
+	"crypto/tls"
 	"net"
 	"net/netip"
 
@@ -17,15 +17,15 @@ type Server struct {
 	*grpc.Server
 	id         *pki.Identity
 	lobby      *lobby.Lobby
-	takeStream func(conn net.Conn, hangUp func(), caller *x509.Certificate)
+	takeStream func(conn net.Conn, hangUp func(), shown tls.ConnectionState)
 }
 
 // NewServer returns a server for the daemon at self.
 func NewServer(id *pki.Identity, self netip.Addr) *Server {
 	s, guard := &Server{id: id, lobby: lobby.New(lobby.Seats)}, guard{id, self}
-	s.takeStream = func(_ net.Conn, hangUp func(), _ *x509.Certificate) { hangUp() }
+	s.takeStream = func(_ net.Conn, hangUp func(), _ tls.ConnectionState) { hangUp() }
 	s.Server = grpc.NewServer(
-		grpc.Creds(lobbyCredentials{credentials.NewTLS(id.Server(StreamProtocol)), s}),
+		grpc.Creds(lobbyCredentials{credentials.NewTLS(id.Server(StreamProtocols()...)), s}),
 		grpc.ChainUnaryInterceptor(guard.call),
 		grpc.ChainStreamInterceptor(guard.stream),
 		grpc.MaxRecvMsgSize(maxMessageSize),
@@ -49,8 +49,8 @@ func (c lobbyCredentials) ServerHandshake(raw net.Conn) (conn net.Conn, info cre
 		conn, info, err = c.TransportCredentials.ServerHandshake(metered)
 		return err
 	})
-	if shown, _ := info.(credentials.TLSInfo); err == nil && shown.State.NegotiatedProtocol == StreamProtocol {
-		go c.server.takeStream(conn, func() { raw.Close() }, shown.State.PeerCertificates[0])
+	if shown, _ := info.(credentials.TLSInfo); err == nil && streamVersion(shown.State) != 0 {
+		go c.server.takeStream(conn, func() { raw.Close() }, shown.State)
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	return conn, info, err

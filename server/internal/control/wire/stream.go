@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -18,10 +17,11 @@ import (
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/version"
 )
 
 // A stream is a lasting TLS connection that carries one agent's messages to another. It goes to the
-// agent's usual port, and asks for StreamProtocol. Numbers are big-endian.
+// agent's usual port, and asks for one of StreamProtocols. Numbers are big-endian.
 //
 //	a frame:    tag (4)  size of the message (4)  its next maxPiece bytes, or all that is left
 //	an answer:  messages so far (4)  length (2)  why the last of them was refused, if it was
@@ -29,8 +29,21 @@ import (
 // The pieces of large messages take turns, and small messages pass them all. So a snapshot
 // delays no message that ends a freeze, and a huge one does not hold up the next.
 
-// StreamProtocol is the stream's name in TLS's ALPN.
-const StreamProtocol = "relay-handoff/4"
+// StreamProtocols returns the stream's names in TLS's ALPN, the newest first. Each has the version of its messages.
+func StreamProtocols() (names []string) {
+	for v := version.Wire.Newest; v >= version.WireWithStreams; v-- {
+		names = append(names, fmt.Sprint("relay-handoff/", v))
+	}
+	return names
+}
+
+// streamVersion returns the version that both ends of conn have agreed on, or zero if it is no stream.
+func streamVersion(conn tls.ConnectionState) uint32 {
+	if i := slices.Index(StreamProtocols(), conn.NegotiatedProtocol); i >= 0 {
+		return version.Wire.Newest - uint32(i)
+	}
+	return 0
+}
 
 const (
 	frameHeader, answerHeader = 8, 6
@@ -208,10 +221,10 @@ func (s *stream) connect(ctx context.Context) (*tls.Conn, error) {
 		return nil, err
 	}
 	raw, config := s.id.ClientOf(fleet.GatewayRole, raw)
-	config.ServerName, config.NextProtos = s.to.String(), []string{StreamProtocol}
+	config.ServerName, config.NextProtos = s.to.String(), StreamProtocols()
 	config.DynamicRecordSizingDisabled = true // small records would each cost a system call
 	conn := tls.Client(raw, config)
-	if err = conn.HandshakeContext(ctx); err == nil && conn.ConnectionState().NegotiatedProtocol != StreamProtocol {
+	if err = conn.HandshakeContext(ctx); err == nil && streamVersion(conn.ConnectionState()) == 0 {
 		err = errors.New("it takes no streams")
 	}
 	if err != nil {
@@ -225,8 +238,9 @@ func (s *stream) connect(ctx context.Context) (*tls.Conn, error) {
 }
 
 // write leaves a failure for readAnswers to report, since the peer may have said why.
-func (s *stream) write(ctx context.Context, conn net.Conn) {
+func (s *stream) write(ctx context.Context, conn *tls.Conn) {
 	var frames []byte
+	agreed := streamVersion(conn.ConnectionState())
 	for tag := uint32(0); ; {
 		delay.Maybe()
 		s.mu.Lock()
@@ -234,7 +248,7 @@ func (s *stream) write(ctx context.Context, conn net.Conn) {
 		s.mu.Unlock()
 		for _, p := range fresh {
 			prepare, _ := p.Body.(handoff.Prepare)
-			p.rest = AppendMessage(make([]byte, 0, 256+prepare.Size()+80*len(prepare.Conns)), p.Message)
+			p.rest = appendMessage(make([]byte, 0, 256+prepare.Size()+80*len(prepare.Conns)), p.Message, agreed)
 			p.tag, p.size, tag = tag, uint32(len(p.rest)), tag+1
 		}
 		if frames = s.nextFrames(frames[:0], len(fresh)); len(frames) > 0 {

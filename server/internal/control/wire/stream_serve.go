@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
 	"fmt"
@@ -34,11 +35,11 @@ type Inbox struct {
 
 // TakeStreams has the server pass gateways' streams to inbox until ctx ends. It comes before Serve.
 func (s *Server) TakeStreams(ctx context.Context, inbox Inbox) {
-	s.takeStream = func(conn net.Conn, hangUp func(), cert *x509.Certificate) {
+	s.takeStream = func(conn net.Conn, hangUp func(), shown tls.ConnectionState) {
 		defer hangUp()
 		defer context.AfterFunc(ctx, hangUp)()
-		r := &receiver{Inbox: inbox, conn: conn, cert: cert, partial: map[uint32][]byte{}}
-		err := s.id.Demand(cert, fleet.GatewayRole)
+		r := &receiver{Inbox: inbox, conn: conn, cert: shown.PeerCertificates[0], agreed: streamVersion(shown), partial: map[uint32][]byte{}}
+		err := s.id.Demand(r.cert, fleet.GatewayRole)
 		if err == nil {
 			err = r.run()
 		}
@@ -54,8 +55,9 @@ func (s *Server) TakeStreams(ctx context.Context, inbox Inbox) {
 
 type receiver struct {
 	Inbox
-	conn net.Conn
-	cert *x509.Certificate
+	conn   net.Conn
+	cert   *x509.Certificate
+	agreed uint32 // the version of its messages
 
 	proven       netip.Addr // the last sender that the certificate was found to be for
 	partial      map[uint32][]byte
@@ -112,7 +114,7 @@ func (r *receiver) resume(tag uint32, size int) ([]byte, error) {
 }
 
 func (r *receiver) deliver(message []byte) error {
-	m, err := ParseMessage(message, r.Buckets)
+	m, err := parseMessage(message, r.Buckets, r.agreed)
 	if err == nil && m.From.Addr != r.proven && r.cert.VerifyHostname(m.From.Addr.String()) != nil {
 		err = fmt.Errorf("the caller's certificate is not for %v", m.From.Addr)
 	}

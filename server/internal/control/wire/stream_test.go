@@ -282,7 +282,7 @@ func (p *pair) dialRaw(t testing.TB) net.Conn {
 	}
 	t.Cleanup(func() { raw.Close() })
 	config := p.alice.Client()
-	config.ServerName, config.NextProtos = bob.Addr.String(), []string{wire.StreamProtocol}
+	config.ServerName, config.NextProtos = bob.Addr.String(), wire.StreamProtocols()
 	return tls.Client(raw, config)
 }
 

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -64,14 +63,6 @@ func marshal(t testing.TB, m proto.Message) []byte {
 	return encoded
 }
 
-func decodeMessage(encoded []byte) (handoff.Message, error) {
-	var envelope wire.Envelope
-	if err := proto.Unmarshal(encoded, &envelope); err != nil {
-		return handoff.Message{}, err
-	}
-	return wire.DecodeMessage(&envelope, buckets)
-}
-
 func decodeHoldings(encoded []byte) (steering.Holdings, error) {
 	var h wire.Holdings
 	if err := proto.Unmarshal(encoded, &h); err != nil {
@@ -80,71 +71,10 @@ func decodeHoldings(encoded []byte) (steering.Holdings, error) {
 	return wire.DecodeHoldings(&h, buckets)
 }
 
-func TestEverythingSurvivesTheWire(t *testing.T) {
-	for _, body := range bodies {
-		if got, err := decodeMessage(marshal(t, wire.EncodeMessage(message(body)))); err != nil || !reflect.DeepEqual(got, message(body)) {
-			t.Errorf("sent %+v, and got %+v, %v", body, got, err)
-		}
-	}
+func TestHoldingsSurviveTheStore(t *testing.T) {
 	if got, err := decodeHoldings(marshal(t, wire.EncodeHoldings(holdings))); err != nil || !reflect.DeepEqual(got, holdings) {
 		t.Errorf("stored %+v, and got %+v, %v", holdings, got, err)
 	}
-}
-
-// An agent that knows no groups takes field 1 for a flow only if it has 40 bytes.
-func TestOnlyAGroupOfOneLooksLikeAConnection(t *testing.T) {
-	conns, key := wire.EncodeMessage(message(bodies[4])).GetPrepare().GetConns(), flow4.Key()
-	if got, want := string(marshal(t, conns[0])), "\x0a\x28"+string(key[:])+"\x10\x02\x1a\x06frozen"; got != want {
-		t.Errorf("a group of one is sent as %q, not %q", got, want)
-	}
-	if got := marshal(t, conns[1]); got[0] != 0x0a || got[1] != 3*40 {
-		t.Errorf("a group of three begins with % x", got[:2])
-	}
-}
-
-func TestMalformedMessagesAreRefusedByName(t *testing.T) {
-	offer, prepare := bodies[0], bodies[4]
-	for _, c := range []struct {
-		want  string
-		body  handoff.Body
-		spoil func(*wire.Envelope)
-	}{
-		{"no body", offer, func(e *wire.Envelope) { e.Body = nil }},
-		{"no incarnation", offer, func(e *wire.Envelope) { e.From.Incarnation = 0 }},
-		{"not a gateway's address", offer, func(e *wire.Envelope) { e.To = nil }},
-		{"bucket 16 in a fleet of 16", offer, func(e *wire.Envelope) { e.GetOffer().Claims.Buckets[0] = buckets }},
-		{"2 buckets with 0 epochs", offer, func(e *wire.Envelope) { e.GetOffer().Claims.Epochs = nil }},
-		{"out of range", offer, func(e *wire.Envelope) { e.GetOffer().Claims.Epochs[1]++ }},
-		{"port 65536", offer, func(e *wire.Envelope) { e.GetOffer().Demand[0].Port = 65536 }},
-		{"a flow of 3 bytes", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Flows = []byte{1, 2, 3} }},
-		{"a flow of 1 bytes", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Flows = make([]byte, 41) }},
-		{"a flow of 680 bytes", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Flows = make([]byte, 40*(handoff.MaxLegs+2)) }},
-		{"no address and port", prepare, func(e *wire.Envelope) { e.GetPrepare().Conns[0].Service = "shop" }},
-		{"a duration of -1 ns", prepare, func(e *wire.Envelope) { e.GetPrepare().WaitedNs = -1 }},
-		{"a recall of 0 buckets", handoff.Recall{}, func(e *wire.Envelope) { e.GetRecall().Reset() }},
-	} {
-		envelope := wire.EncodeMessage(message(c.body))
-		c.spoil(envelope)
-		if _, err := wire.DecodeMessage(envelope, buckets); err == nil || !strings.Contains(err.Error(), c.want) {
-			t.Errorf("got %v, want an error that says %q", err, c.want)
-		}
-	}
-}
-
-// What decodes at all means the same when it is sent on.
-func FuzzDecodeMessage(f *testing.F) {
-	for _, body := range bodies {
-		f.Add(marshal(f, wire.EncodeMessage(message(body))))
-	}
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		m, err := decodeMessage(encoded)
-		if err != nil {
-			return
-		}
-		if again, err := decodeMessage(marshal(t, wire.EncodeMessage(m))); err != nil || !reflect.DeepEqual(again, m) {
-			t.Errorf("%+v became %+v, %v", m, again, err)
-		}
-	})
 }
 
 // A front indexes its table, and a gate packs its routes, by what decodes.

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/handoff"
 )
@@ -39,37 +37,23 @@ func (s *stage) proceed() {
 	}
 }
 
-// decodeEither also takes the form of a fleet that has yet to raise its versions, which has checks of its own.
-func decodeEither(encoded []byte) (handoff.Message, error) {
-	m, err := wire.ParseMessage(encoded, layout.Buckets)
-	if envelope := new(wire.Envelope); err != nil && proto.Unmarshal(encoded, envelope) == nil {
-		return wire.DecodeMessage(envelope, layout.Buckets)
-	}
-	return m, err
-}
-
 // Whatever a peer says, at whatever step, a Node does not panic then or later.
 func FuzzMessages(f *testing.F) {
 	const steps = 24
-	var flat, nested [][]byte
+	var flat [][]byte
 	for _, m := range rehearse(steps).sent {
-		encoded, err := proto.Marshal(wire.EncodeMessage(m))
-		if err != nil {
-			f.Fatal(err)
-		}
-		flat, nested = append(flat, wire.AppendMessage(nil, m)), append(nested, encoded)
+		flat = append(flat, wire.AppendMessage(nil, m))
 	}
 	for step := range uint8(steps) {
 		for i := range flat[1:] {
 			f.Add(step, step%2 == 0, flat[i], flat[i+1])
-			f.Add(step, step%2 == 0, nested[i], nested[i+1])
 		}
 	}
 
 	f.Fuzz(func(_ *testing.T, step uint8, restart bool, first, second []byte) {
 		s := rehearse(int(step % steps))
 		for _, encoded := range [][]byte{first, second} {
-			if m, err := decodeEither(encoded); err == nil {
+			if m, err := wire.ParseMessage(encoded, layout.Buckets); err == nil {
 				s.deliver(m)
 			}
 		}

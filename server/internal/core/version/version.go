@@ -11,7 +11,7 @@ import (
 var (
 	// Wire is all that passes between nodes: calls, snapshots, the tunnel and the signals.
 	// Later versions only add to 1. A fleet that is at one of them keeps out the builds that lack those additions.
-	Wire = Span{Of: "the wire protocol", Oldest: 1, Newest: 4}
+	Wire = Span{Of: "the wire protocol", Oldest: 1, Newest: 5}
 	// Records are the keys and values in the store.
 	Records = Span{Of: "the store's records", Oldest: 1, Newest: 1}
 	// Worker is the protocol between an agent and its workers.
@@ -21,7 +21,7 @@ var (
 // WireWithEgress is the first version with egress addresses, and with groups of sockets.
 const WireWithEgress = 3
 
-// WireWithStreams is the first in which a handoff's messages go on streams of their own.
+// WireWithStreams is the first in which a handoff's messages go on streams of their own. This build has no other way.
 const WireWithStreams = 4
 
 // WireWithRoles is the first version in which a certificate must have a role, and the key of the signals can change.
@@ -29,6 +29,12 @@ const WireWithRoles = 4
 
 // WireWithRelief is the first in which a front listens for the probes of one that is leaving.
 const WireWithRelief = 4
+
+// WireWithSeals is the first in which a new key also seals the tunnel.
+const WireWithSeals = 5
+
+// WireWithInPlace is the first whose every agent knows of sockets that have left without a descriptor.
+const WireWithInPlace = 5
 
 // Maps is the shape and meaning of all that a daemon pins, its memo included.
 const Maps = 2

@@ -26,7 +26,7 @@ func TestATicketFitsInAMessageHoweverMuchIsQueued(t *testing.T) {
 	frozen := frozenGroup{"root", []frozenSocket{{state: &repair.Snapshot{
 		Local: flow.Service, Remote: flow.Client, Send: repair.Sender{Window: 1, Data: queue}, Receive: repair.Receiver{Data: queue},
 	}}}}.append(nil)
-	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, windows: idleWindows{}, tickets: newTicketKey([16]byte{}, nil)}
+	ops := socketOps{repair: idleKernel{}, fds: idleKernel{}, windows: idleWindows{}, tickets: newTicketKey([16]byte{})}
 	s, err := ops.restore(handoff.Conn{Flow: flow, Snapshot: frozen}, 0, false)
 	if err != nil {
 		t.Fatal(err)

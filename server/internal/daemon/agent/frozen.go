@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater/relay/server/internal/kernel/repair"
 )
 
-// flatMark begins a frozen group, and a ticket. No protocol buffer begins with it.
+// flatMark begins a frozen group, and a ticket.
 const flatMark = 0
 
 // A frozenGroup is what travels as a [handoff.Conn]'s Snapshot.
@@ -48,7 +48,7 @@ func (g *frozenGroup) decode(data []byte) (err error) {
 	if len(data) > 0 && data[0] == flatMark {
 		err = g.decodeFlat(data[1:])
 	} else {
-		err = g.decodeNested(data)
+		err = errors.New("it lacks its mark")
 	}
 	if err == nil && g.user == "" {
 		err = errors.New("it names no user")

@@ -10,14 +10,12 @@ import (
 
 // Whatever the bytes, they are refused as malformed, or are a group that can travel on unchanged.
 func FuzzFrozenGroup(f *testing.F) {
-	for _, wire := range []uint32{3, 4} {
-		lent, _ := lentGroup(2)
-		whole := opsAtWire(&wire).dump(lent, repair.DumpOptions{}).Snapshot
-		for size := 0; size < len(whole); size += 7 {
-			f.Add(whole[:size])
-		}
-		f.Add(whole)
+	lent, _ := lentGroup(2)
+	whole := new(groupKernel).ops().dump(lent, repair.DumpOptions{}).Snapshot
+	for size := 0; size < len(whole); size += 7 {
+		f.Add(whole[:size])
 	}
+	f.Add(whole)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var g, again frozenGroup
 		if err := g.decode(data); err != nil {

@@ -41,7 +41,7 @@ func TestAPeerThatReadsWhatTricklesInIsASlowLink(t *testing.T) {
 	}
 }
 
-func takenForASlowLink(t *testing.T, within time.Duration, prepare func(net.Listener, syscall.RawConn)) (slow bool) {
+func takenForASlowLink(t *testing.T, within time.Duration, prepare func(net.Listener, syscall.RawConn)) bool {
 	l, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -61,6 +61,14 @@ func takenForASlowLink(t *testing.T, within time.Duration, prepare func(net.List
 	ctx, cancel := context.WithTimeout(t.Context(), within)
 	defer cancel()
 	go func() { _, _ = c.Write(make([]byte, 1<<20)) }() // until it is closed
-	o.watch(ctx, to, func() { slow = true; cancel() })
-	return slow
+	for looks, isSlow := time.Tick(wire.LookInterval), o.watchLink(to); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-looks:
+			if isSlow() {
+				return true
+			}
+		}
+	}
 }

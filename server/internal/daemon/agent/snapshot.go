@@ -35,9 +35,6 @@ func (s *socket) usualSize() int {
 
 // encode is given a guess at the size.
 func (o socketOps) encode(g frozenGroup, size int) []byte {
-	if o.old.lasts() {
-		return g.appendNested(nil)
-	}
 	return g.append(make([]byte, 0, size))
 }
 

@@ -79,7 +79,7 @@ func (*groupKernel) Ends(fd int) (local, remote netip.AddrPort, _ error) {
 
 func (k *groupKernel) ops() socketOps {
 	k.done, k.closed = map[string][]int{}, make(chan int, 3)
-	return socketOps{repair: k, fds: k, windows: k, tickets: newTicketKey([16]byte{}, nil), errands: &errands{}}
+	return socketOps{repair: k, fds: k, windows: k, tickets: newTicketKey([16]byte{}), errands: &errands{}}
 }
 
 func lentGroup(size int) (*socket, handoff.Conn) {

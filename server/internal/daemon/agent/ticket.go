@@ -26,7 +26,6 @@ type ticket struct {
 // which outlives an agent and which no worker knows.
 type ticketKey struct {
 	sealers *sync.Pool
-	old     *oldFleet
 }
 
 type sealer struct {
@@ -34,8 +33,8 @@ type sealer struct {
 	prefix []byte
 }
 
-func newTicketKey(key [16]byte, old *oldFleet) ticketKey {
-	return ticketKey{&sync.Pool{New: func() any { return &sealer{mac: hmac.New(sha256.New, key[:])} }}, old}
+func newTicketKey(key [16]byte) ticketKey {
+	return ticketKey{&sync.Pool{New: func() any { return &sealer{mac: hmac.New(sha256.New, key[:])} }}}
 }
 
 // issue returns the ticket for a socket that is to be adopted. dormant is nil unless it is so.
@@ -43,12 +42,9 @@ func (k ticketKey) issue(cookie uint64, dormant *repair.Snapshot) (body []byte) 
 	if dormant != nil && dormant.Queued() > maxTicket/2 {
 		dormant = dormant.Brief()
 	}
-	switch {
-	case k.old.lasts():
-		body = nestedTicket(dormant)
-	case dormant == nil:
+	if dormant == nil {
 		body = []byte{flatMark}
-	default:
+	} else {
 		body = dormant.Append(append(make([]byte, 0, usualSnapshot+dormant.Queued()+sha256.Size), flatMark))
 	}
 	return k.appendSeal(body, cookie, body)
@@ -63,7 +59,7 @@ func (k ticketKey) open(cookie uint64, sealed []byte) (ticket, error) {
 	case len(body) == 0 || !hmac.Equal(sealed[len(body):], k.appendSeal(nil, cookie, body)):
 		return ticket{}, errors.New("the ticket was not issued for this socket")
 	case body[0] != flatMark:
-		return readNestedTicket(body)
+		return ticket{}, errors.New("the ticket is of a release that this one cannot follow")
 	case len(body) == 1:
 		return ticket{adopted: true}, nil
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestATicketOpensOnlyUnchangedAndForItsOwnSocket(t *testing.T) {
-	key := newTicketKey([16]byte{1}, nil)
+	key := newTicketKey([16]byte{1})
 	sealed := key.issue(7, &repair.Snapshot{Clock: 9})
 	if ticket, err := key.open(7, sealed); err != nil || ticket.dormant.Clock != 9 {
 		t.Fatalf("it opened as %v, %v", ticket, err)
@@ -16,7 +16,7 @@ func TestATicketOpensOnlyUnchangedAndForItsOwnSocket(t *testing.T) {
 	if _, err := key.open(8, sealed); err == nil {
 		t.Error("it opened for another socket")
 	}
-	if _, err := newTicketKey([16]byte{2}, nil).open(7, sealed); err == nil {
+	if _, err := newTicketKey([16]byte{2}).open(7, sealed); err == nil {
 		t.Error("it opened in another fleet")
 	}
 	for i := range sealed {

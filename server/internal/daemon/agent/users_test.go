@@ -52,7 +52,7 @@ func TestOnlyAUserThatIsNamedForRootTakesRootsConnections(t *testing.T) {
 }
 
 func TestASnapshotThatNamesNoUserIsGivenToNobody(t *testing.T) {
-	if _, err := (socketOps{}).restore(handoff.Conn{}, 0, false); err == nil || !strings.Contains(err.Error(), "names no user") {
+	if _, err := (socketOps{}).restore(handoff.Conn{Snapshot: frozenGroup{}.append(nil)}, 0, false); err == nil || !strings.Contains(err.Error(), "names no user") {
 		t.Errorf("its restore ended with %v", err)
 	}
 	if (&worker{uid: 500, user: "app"}).mayHave(owner{}) {

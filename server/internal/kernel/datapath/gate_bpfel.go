@@ -85,7 +85,7 @@ const (
 	gateMapUndecided      = "undecided"
 	gateMapUnnoted        = "unnoted"
 	gateMapUrgentBytes    = "urgent_bytes"
-	gateMapWaiting        = "waiting"
+	gateMapWaitingFor     = "waiting_for"
 	gateMapWatchedPorts   = "watched_ports"
 	gateMapWitnesses      = "witnesses"
 	gateProgGateEgress    = "gate_egress"
@@ -223,7 +223,7 @@ type gateMapSpecs struct {
 	Undecided     *ebpf.MapSpec `ebpf:"undecided"`
 	Unnoted       *ebpf.MapSpec `ebpf:"unnoted"`
 	UrgentBytes   *ebpf.MapSpec `ebpf:"urgent_bytes"`
-	Waiting       *ebpf.MapSpec `ebpf:"waiting"`
+	WaitingFor    *ebpf.MapSpec `ebpf:"waiting_for"`
 	WatchedPorts  *ebpf.MapSpec `ebpf:"watched_ports"`
 	Witnesses     *ebpf.MapSpec `ebpf:"witnesses"`
 }
@@ -325,7 +325,7 @@ type gateMaps struct {
 	Undecided     *ebpf.Map `ebpf:"undecided"`
 	Unnoted       *ebpf.Map `ebpf:"unnoted"`
 	UrgentBytes   *ebpf.Map `ebpf:"urgent_bytes"`
-	Waiting       *ebpf.Map `ebpf:"waiting"`
+	WaitingFor    *ebpf.Map `ebpf:"waiting_for"`
 	WatchedPorts  *ebpf.Map `ebpf:"watched_ports"`
 	Witnesses     *ebpf.Map `ebpf:"witnesses"`
 }
@@ -401,7 +401,7 @@ func (m *gateMaps) Close() error {
 		m.Undecided,
 		m.Unnoted,
 		m.UrgentBytes,
-		m.Waiting,
+		m.WaitingFor,
 		m.WatchedPorts,
 		m.Witnesses,
 	)

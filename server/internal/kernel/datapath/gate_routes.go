@@ -23,7 +23,7 @@ func (g *Gate) SetFlow(f steering.Flow, r steering.Route) error {
 		return fmt.Errorf("route %v: %w", f, err)
 	}
 	if r.Kind == steering.Forward && g.Bucket(g.layout.Bucket(f)).Quiet {
-		return deleteIfPresent(g.objects.Waiting, keyOf(f.Key())) // a holder has listed it
+		return deleteIfPresent(g.objects.WaitingFor, keyOf(f.Key())) // a holder has listed it
 	}
 	return nil
 }

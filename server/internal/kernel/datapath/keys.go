@@ -17,6 +17,23 @@ type signing struct {
 	Sending uint64
 }
 
+// A keySlot is one of its keys.
+type keySlot struct {
+	key   [16]byte
+	seals bool
+}
+
+func sealsBit(slot uint64) uint64 { return 2 << (slot & 1) }
+
+func (s *signing) slot(i uint64) keySlot { return keySlot{s.Keys[i&1], s.Sending&sealsBit(i) != 0} }
+
+func (s *signing) put(i uint64, to keySlot) {
+	s.Keys[i&1], s.Sending = to.key, s.Sending&^sealsBit(i)
+	if to.seals {
+		s.Sending |= sealsBit(i)
+	}
+}
+
 // A keyring is a node's pinned keys, with a copy for its pingers.
 type keyring struct {
 	pinned *ebpf.Map
@@ -34,8 +51,9 @@ func (k *keyring) open(pinned *ebpf.Map) error {
 func (n *node) Keys() steering.Keys {
 	n.keys.mu.Lock()
 	defer n.keys.mu.Unlock()
-	s := n.keys.slots
-	return steering.Keys{Send: s.Keys[s.Sending&1], Other: s.Keys[^s.Sending&1]}
+	s := &n.keys.slots
+	send, other := s.slot(s.Sending), s.slot(^s.Sending)
+	return steering.Keys{Send: send.key, Other: other.key, SendSeals: send.seals, OtherSeals: other.seals}
 }
 
 // SetKeys has the kernel sign by keys. No signal is ever signed with half of one.
@@ -43,17 +61,18 @@ func (n *node) SetKeys(keys steering.Keys) error {
 	k := &n.keys
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	send, other := keySlot{keys.Send, keys.SendSeals}, keySlot{keys.Other, keys.OtherSeals}
 	for {
 		next, idle := k.slots, ^k.slots.Sending&1
 		switch {
-		case next.Keys[1-idle] == keys.Send && next.Keys[idle] == keys.Other:
+		case next.slot(1-idle) == send && next.slot(idle) == other:
 			return nil
-		case next.Keys[1-idle] == keys.Send:
-			next.Keys[idle] = keys.Other
-		case next.Keys[idle] == keys.Send:
-			next.Sending = idle
+		case next.slot(1-idle) == send:
+			next.put(idle, other)
+		case next.slot(idle) == send:
+			next.Sending ^= 1
 		default:
-			next.Keys[idle] = keys.Send
+			next.put(idle, send)
 		}
 		if err := k.pinned.Put(uint32(0), next); err != nil {
 			return fmt.Errorf("set the keys for signals: %w", err)

@@ -9,8 +9,8 @@ import (
 
 func TestASuccessorTakesAProofFromAHolderThatIsAStepBehind(t *testing.T) {
 	t.Parallel()
-	offered := steering.Keys{}.Next([16]byte{1, 2, 3}, 0)
-	sent := offered.Next([16]byte{}, 0)
+	offered := steering.Keys{}.Next([16]byte{1, 2, 3}, true, 0)
+	sent := offered.Next([16]byte{}, true, 0)
 	f := newFleet(t)
 	f.gateway.serveEcho(flow4.Service)
 	c := f.client.dial(flow4)

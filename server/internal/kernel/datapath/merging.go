@@ -13,7 +13,6 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 
-	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/nic"
 )
 
@@ -48,7 +47,7 @@ func (g *Gate) mergingChore() chore {
 // If it fails, packets come one by one.
 func (g *Gate) keepMerging() error {
 	if _, absent := netlink.LinkByName(MergeLink); absent != nil {
-		if g.Keys() == (steering.Keys{}) {
+		if !g.Keys().AcceptSealed() {
 			return nil
 		}
 		if on, err := nic.HasGRO(int(g.settings.Link)); !on {

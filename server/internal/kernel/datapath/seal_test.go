@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	sealing  = steering.Keys{Send: [16]byte([]byte("the tunnel's key")), Other: [16]byte([]byte("the tunnel's key"))}
+	sealing  = steering.Keys{Send: [16]byte([]byte("the tunnel's key")), Other: [16]byte([]byte("the tunnel's key")), SendSeals: true, OtherSeals: true}
 	otherKey = [16]byte([]byte("some other key.."))
 )
 
@@ -42,12 +42,14 @@ func TestAGateTakesOnlyWhatEitherOfItsKeysHasSealed(t *testing.T) {
 		delivered, refused := fate{pass, "delivered", arriving(packet)}, fate{verdict: drop, counter: "drop_bad_tag"}
 		forms := [][]byte{fromFront.around(packet), fromFront.sealed(sealing.Send, flow, packet), fromFront.sealed(otherKey, flow, packet)}
 		for keys, want := range map[steering.Keys][3]fate{
-			{}:                                    {delivered, refused, refused},
-			{Other: sealing.Send}:                 {delivered, delivered, refused},
-			{Send: sealing.Send}:                  {delivered, delivered, refused},
-			sealing:                               {refused, delivered, refused},
-			{Send: sealing.Send, Other: otherKey}: {refused, delivered, delivered},
-			{Send: otherKey, Other: otherKey}:     {refused, refused, delivered},
+			{}:                                      {delivered, refused, refused},
+			{Send: sealing.Send, Other: otherKey}:   {delivered, refused, refused},
+			{Other: sealing.Send, OtherSeals: true}: {delivered, delivered, refused},
+			{Send: sealing.Send, SendSeals: true}:   {delivered, delivered, refused},
+			{Send: sealing.Send, SendSeals: true, Other: otherKey}: {delivered, delivered, refused},
+			sealing: {refused, delivered, refused},
+			{Send: sealing.Send, Other: otherKey, SendSeals: true, OtherSeals: true}: {refused, delivered, delivered},
+			{Send: otherKey, Other: otherKey, SendSeals: true, OtherSeals: true}:     {refused, refused, delivered},
 		} {
 			must(t, g.SetKeys(keys))
 			for i, form := range forms {
@@ -93,7 +95,7 @@ func TestAFrontSealsAnyEpochAndAGateReadsItBack(t *testing.T) {
 	})
 }
 
-// The first change is that of a fleet of 0.2.0. Every packet is held and forwarded, and one hold spans a whole change.
+// The first change is that of a fleet of the last release. Every packet is held and forwarded, and one hold spans a whole change.
 func TestTheTunnelsKeyChangesUnderLoad(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f := newFleet(t)
@@ -103,7 +105,7 @@ func TestTheTunnelsKeyChangesUnderLoad(t *testing.T) {
 		routeAll(f.peer, local)
 		c, keys := f.client.dial(flow), steering.Keys{}
 		for range 3 {
-			keys = keys.Next(sealing.Send, 0)
+			keys = keys.Next(sealing.Send, true, 0)
 			for _, n := range []*node{&f.gate.node, &f.front.node, &f.peer.node} {
 				echo(t, c, 1<<17, func() { must(t, n.SetKeys(keys)) })
 				echoThroughHold(t, c, f.gate, steering.Committed)
@@ -113,10 +115,10 @@ func TestTheTunnelsKeyChangesUnderLoad(t *testing.T) {
 		f.gate.SetPhase(slot, steering.Holding)
 		echo(t, c, 100, func() {
 			await(t, "a packet to be held", func() bool { return counters(t, f.gate)["held"] > held })
-			keys = keys.Next(otherKey, 0)
+			keys = keys.Next(otherKey, true, 0)
 			f.setKeys(t, keys)
-			f.setKeys(t, keys.Next(otherKey, 0))
-			f.setKeys(t, steering.Keys{Send: otherKey, Other: otherKey})
+			f.setKeys(t, keys.Next(otherKey, true, 0))
+			f.setKeys(t, steering.Keys{Send: otherKey, Other: otherKey, SendSeals: true, OtherSeals: true})
 			f.gate.SetPhase(slot, steering.Committed)
 		})
 		wantNoDrops(t, f.front, f.gate, f.peer)

@@ -39,6 +39,10 @@ func checkPinned(dir string, read func() (*ebpf.CollectionSpec, error)) error {
 	if err := cmp.Or(readMemo(dir, &memo), memo.Members.Versions.Check()); err != nil {
 		return err
 	}
+	if wire := memo.Members.Versions.Wire; wire != 0 && wire < version.WireWithStreams {
+		return fmt.Errorf("the fleet has version %d of the wire protocol, in which its agents could not hand connections to relay %s: "+
+			"first run 'relay raise-version' with the build that it has now", wire, version.Build())
+	}
 	spec, err := read()
 	if err != nil {
 		return err

@@ -57,7 +57,9 @@ func TestTheMapsAreAsTheirVersionRecords(t *testing.T) {
 		delete(recorded, line)
 	}
 	for line := range recorded {
-		if !strings.HasPrefix(line, "gate waiters: ") || slices.ContainsFunc(built, func(b string) bool { return strings.HasPrefix(b, "gate waiters: ") }) { // see inheritWaiters
+		name, _, _ := strings.Cut(line, ":")
+		retired := name == "gate waiters" || name == "gate waiting" // see inheritWaiters
+		if !retired || slices.ContainsFunc(built, func(b string) bool { return strings.HasPrefix(b, name+":") }) {
 			t.Errorf("running nodes have this pinned, so keep it, or raise version.Maps:\n%s", line)
 		}
 	}

@@ -19,7 +19,7 @@ type waiter struct{ Ack, Holder, Other uint32 }
 
 // Waiters returns the clients whose packets the gate has copied to a holder. See bpf/failover/waiters.h.
 func (g *Gate) Waiters() (all []failover.Waiter, err error) {
-	err = forEachInTrie(g.objects.Waiting, func(key steering.FlowKey, w waiter) {
+	err = forEachInTrie(g.objects.WaitingFor, func(key steering.FlowKey, w waiter) {
 		flow := key.Flow()
 		route := g.Bucket(g.layout.Bucket(flow))
 		straggles := g.objects.Flows.Lookup(keyOf(key), new(uint64)) == nil
@@ -39,7 +39,7 @@ func (g *Gate) Reset(r failover.Resets) error {
 		return fmt.Errorf("pace resets: %w", err)
 	}
 	for i, w := range slices.Concat(r.Forget, r.Send) {
-		err := deleteIfPresent(g.objects.Waiting, keyOf(w.Flow.Key())) // first, or its reset might be taken for one out of turn
+		err := deleteIfPresent(g.objects.WaitingFor, keyOf(w.Flow.Key())) // first, or its reset might be taken for one out of turn
 		if err == nil && i >= len(r.Forget) {
 			err = g.keepReset(w)
 		}
@@ -61,7 +61,7 @@ func (g *Gate) keepReset(w failover.Waiter) error {
 		if err == nil {
 			return nil
 		} else if !errors.Is(err, unix.E2BIG) || waited >= keptFor {
-			return errors.Join(err, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{w.Ack, packAddr(w.Holder), packAddr(w.Other)}))
+			return errors.Join(err, g.objects.WaitingFor.Put(keyOf(w.Flow.Key()), waiter{w.Ack, packAddr(w.Holder), packAddr(w.Other)}))
 		}
 		time.Sleep(pause)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -131,7 +132,7 @@ func fillWaiting(t *testing.T, g *Gate) (all []failover.Waiter) {
 	for i := range g.objects.KeptResets.MaxEntries() + 1 {
 		w := failover.Waiter{Flow: flow4, Ack: i, Holder: peerAddr}
 		w.Flow.Client = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, byte(i >> 16)}), uint16(i))
-		must(t, g.objects.Waiting.Put(keyOf(w.Flow.Key()), waiter{Ack: w.Ack, Holder: packAddr(w.Holder)}))
+		must(t, g.objects.WaitingFor.Put(keyOf(w.Flow.Key()), waiter{Ack: w.Ack, Holder: packAddr(w.Holder)}))
 		all = append(all, w)
 	}
 	return all
@@ -160,16 +161,17 @@ func TestNoResetDisplacesAnother(t *testing.T) {
 
 func TestTheLastReleasesWaitersAreTakenOver(t *testing.T) {
 	g := detachedGate(t)
-	old, err := ebpf.NewMapWithOptions(&ebpf.MapSpec{Name: "waiters", Type: ebpf.Hash, KeySize: 40, ValueSize: 8, MaxEntries: 1 << 17, Pinning: ebpf.PinByName}, ebpf.MapOptions{PinPath: g.dir})
+	former := ebpf.MapSpec{Name: "waiting", Type: ebpf.LPMTrie, KeySize: 44, ValueSize: 8, MaxEntries: 1 << 20, Flags: unix.BPF_F_NO_PREALLOC, Pinning: ebpf.PinByName}
+	old, err := ebpf.NewMapWithOptions(&former, ebpf.MapOptions{PinPath: g.dir})
 	must(t, err)
 	defer old.Close()
-	must(t, old.Put(flow4.Key(), formerWaiter{Ack: 7, Holder: 1}))
+	must(t, old.Put(keyOf(flow4.Key()), formerWaiter{Ack: 7, Holder: 1}))
 	must(t, g.inheritWaiters())
 	waiters, err := g.Waiters()
 	if must(t, err); len(waiters) != 1 || waiters[0].Flow != flow4 || waiters[0].Ack != 7 {
 		t.Errorf("the waiters are %+v", waiters)
 	}
-	if old.Lookup(flow4.Key(), new(formerWaiter)) == nil {
+	if old.Lookup(keyOf(flow4.Key()), new(formerWaiter)) == nil {
 		t.Error("the next agent would take it over again")
 	}
 }

@@ -37,13 +37,10 @@ func fill(v reflect.Value, next *uint64, truth uint64) {
 
 func TestEveryFieldOfASnapshotTravels(t *testing.T) {
 	for truth := range uint64(100) {
-		var want, flat, nested Snapshot
+		var want, flat Snapshot
 		fill(reflect.ValueOf(&want).Elem(), new(uint64), truth)
 		if err := flat.Decode(want.Append(nil)); err != nil || !reflect.DeepEqual(flat, want) {
 			t.Fatalf("%+v came as %+v: %v", want, flat, err)
-		}
-		if err := nested.DecodeNested(want.Nested()); err != nil || !reflect.DeepEqual(nested, want) {
-			t.Fatalf("nested, %+v came as %+v: %v", want, nested, err)
 		}
 	}
 }
@@ -60,14 +57,7 @@ func TestASnapshotOfAnotherLengthIsMalformed(t *testing.T) {
 func BenchmarkEncoding(b *testing.B) {
 	s, buf := sampleSnapshot(), make([]byte, 0, 512)
 	s.Options = append(s.Options, s.Options[0], s.Options[0], s.Options[0], s.Options[0])
-	b.Run("flat", func(b *testing.B) {
-		for b.Loop() {
-			_ = new(Snapshot).Decode(s.Append(buf))
-		}
-	})
-	b.Run("nested", func(b *testing.B) {
-		for b.Loop() {
-			_ = new(Snapshot).DecodeNested(s.Nested())
-		}
-	})
+	for b.Loop() {
+		_ = new(Snapshot).Decode(s.Append(buf))
+	}
 }

@@ -35,7 +35,7 @@ func (c *Client) Rekey(ctx context.Context) error {
 				}
 				var fresh [16]byte
 				rand.Read(fresh[:])
-				return k.Next(fresh, time.Now().UnixNano()), nil
+				return k.Next(fresh, m.Versions.Wire >= version.WireWithSeals, time.Now().UnixNano()), nil
 			})
 		})
 		if err != nil {

@@ -33,10 +33,10 @@ func (c *Client) checkRoles(ctx context.Context, m fleet.Members) error {
 	return nil
 }
 
-// retireHashKey shuts out the hosts that were removed while that key signed the signals.
-func (c *Client) retireHashKey(ctx context.Context, r Raise) error {
+// sealTunnel changes the key unless that is done. It also shuts out the hosts that were removed while the key could not change.
+func (c *Client) sealTunnel(ctx context.Context, r Raise) error {
 	m, err := c.Members(ctx)
-	if err == nil && (r.From.Wire < version.WireWithRoles || !m.Keys.Settled()) {
+	if err == nil && (!m.Keys.SendSeals || !m.Keys.Settled()) {
 		err = c.Rekey(ctx)
 	}
 	if err != nil {

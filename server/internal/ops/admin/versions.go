@@ -45,7 +45,7 @@ func (c *Client) Raise(ctx context.Context, r Raise) error {
 	if err := c.raise(ctx, r); err != nil {
 		return err
 	}
-	return c.retireHashKey(ctx, r)
+	return c.sealTunnel(ctx, r)
 }
 
 func (c *Client) raise(ctx context.Context, r Raise) error {

@@ -13,7 +13,7 @@ struct waiter {
 };
 
 // The agent empties this. It has room for all of the largest gateway's clients. One that finds none is reset when it next sends.
-TRIE(struct flow, struct waiter, 1 << 20) waiting SEC(".maps");
+TRIE(struct flow, struct waiter, 1 << 20) waiting_for SEC(".maps");
 
 // One word: whether the waiters are reset only in their turns.
 struct {
@@ -28,9 +28,9 @@ __noinline int put_waiter(const struct flow *flow, __u32 ack, __u32 holder, __u3
 {
 	if (!flow)
 		return 0;
-	struct waiter now = {ack, holder, other}, *noted = trie_find(&waiting, *flow);
+	struct waiter now = {ack, holder, other}, *noted = trie_find(&waiting_for, *flow);
 	if (!noted)
-		trie_put(&waiting, *flow, &now);
+		trie_put(&waiting_for, *flow, &now);
 	else if (!other || noted->other) // one that names a single holder says more
 		*noted = now;
 	return 0;
@@ -38,8 +38,8 @@ __noinline int put_waiter(const struct flow *flow, __u32 ack, __u32 holder, __u3
 
 __noinline int forget_waiter(const struct flow *flow)
 {
-	if (flow && trie_find(&waiting, *flow)) // which takes no lock
-		trie_delete(&waiting, *flow);
+	if (flow && trie_find(&waiting_for, *flow)) // which takes no lock
+		trie_delete(&waiting_for, *flow);
 	return 0;
 }
 
@@ -57,5 +57,5 @@ INLINE void note_waiter(struct __sk_buff *skb, const struct flow *flow, __be16 t
 INLINE bool awaits_its_turn(const struct flow *flow)
 {
 	__u32 only = 0, *paced = bpf_map_lookup_elem(&resets_paced, &only);
-	return paced && *paced && trie_find(&waiting, *flow);
+	return paced && *paced && trie_find(&waiting_for, *flow);
 }

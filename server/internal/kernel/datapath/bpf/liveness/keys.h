@@ -4,8 +4,8 @@
 #include "../packet/flow.h"
 
 struct signing {
-	__u64 keys[2][2]; // zero stands for the hash key, and for a tunnel that is not sealed
-	__u64 sending;    // which of them
+	__u64 keys[2][2]; // zero stands for the hash key
+	__u64 sending;    // which of them, in its lowest bit. The next two say whether each also seals the tunnel
 };
 
 struct {

@@ -1,4 +1,4 @@
-// The tunnel's header as it crosses the wire, once the fleet has a key. It has VXLAN-GPE's shape, so that a gateway's
+// The tunnel's header as it crosses the wire, once the fleet has a key that seals. It has VXLAN-GPE's shape, so that a gateway's
 // kernel can merge a flow's packets (gate/merged.h). And it has a tag, so that only who sees the tunnel can forge it.
 //
 //	UDP source port   1ttt tttt tttt tttt
@@ -26,7 +26,7 @@
 
 #define NO_TAG (1ULL << 32)
 
-// tag_of returns 32 bits, or NO_TAG for a key that is zero. which is a slot of struct signing.
+// tag_of returns 32 bits, or NO_TAG for a key that does not seal. which is a slot of struct signing.
 __noinline __u64 tag_of(__u64 hash, __u64 ends, __u32 which)
 {
 	__u32 zero = 0;
@@ -34,7 +34,7 @@ __noinline __u64 tag_of(__u64 hash, __u64 ends, __u32 which)
 	if (!s)
 		return NO_TAG; // an array always has it
 	__u64 v[4], *key = s->keys[which & 1];
-	if (!(key[0] | key[1]))
+	if (!(READ_ONCE(s->sending) & 2 << (which & 1)))
 		return NO_TAG;
 	sip_start_with(v, key[0], key[1]);
 	sip_absorb(v, hash);
@@ -57,7 +57,7 @@ INLINE __u8 tagged_version(__u32 tag) { return SEALED_VERSION | (tag >> 10 & 0x4
 INLINE __u16 tagged_slot(__u32 tag) { return tag & SLOT_HELD; }
 INLINE __u32 tagged_epoch(__u32 tag) { return tag & -EPOCH_LEAD; }
 
-// seal leaves t as it is while the key that is sent with is zero, as in a fleet that may still have gates of 0.2.0.
+// seal leaves t as it is while the key that is sent with does not seal, as in a fleet that may still have gates of the last release.
 INLINE void seal(struct tunnel *t, __u64 hash, __u8 next)
 {
 	__u64 tag = tag_of(hash, ends_of(t), sending_slot());
