@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
@@ -59,11 +60,12 @@ type daemon struct {
 	ready    func() // it has joined the fleet
 }
 
-func (f *daemonFlags) run(cmd *cobra.Command, node string, run func(daemon) error) (err error) {
+func (f *daemonFlags) run(cmd *cobra.Command, node string, role fleet.Roles, run func(daemon) error) (err error) {
 	d := daemon{log: f.log.Logger(cmd.Name(), node)}
 	if d.store, d.identity, err = f.fleet.connect(); err != nil {
 		return err
 	}
+	d.identity.Play(role)
 	defer d.store.Close()
 	if d.monitor, err = f.monitor.start(cmd, node, d); err != nil {
 		return err

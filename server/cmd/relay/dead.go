@@ -15,7 +15,8 @@ func newDeadCommand() *cobra.Command {
 
 A gateway that nobody can hear keeps its connections for a grace period, in case it returns,
 and for longer if many are unheard or a front cannot be asked. This ends that wait, and cannot
-be undone. The command refuses while the gateway can be heard.`,
+be undone. The command refuses while the gateway can be heard, or no front can say that it
+is silent. If all the fronts are gateways that are off, name them together.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return flags.withFleet(func(c *admin.Client) error {

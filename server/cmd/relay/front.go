@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater/relay/server/internal/core/failover"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/daemon/front"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 )
@@ -25,7 +26,7 @@ func newFrontCommand() *cobra.Command {
 		Annotations: inSection("front"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			flags.keepName(cmd, front.NameInService)
-			return flags.run(cmd, flags.node.name, func(d daemon) error {
+			return flags.run(cmd, flags.node.name, fleet.FrontRole, func(d daemon) error {
 				return front.Run(cmd.Context(), front.Config{
 					Name: flags.node.name, Zone: flags.node.zone, Addr: flags.node.addr, Link: flags.link, PinDir: flags.pinDir, StateDir: stateDir(), MTU: flags.mtu,
 					Identity: d.identity, Store: d.store, Log: d.log, Monitor: d.monitor, Ready: d.ready, Grace: grace, Delay: delay,

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"net"
@@ -18,8 +19,9 @@ const reviewEvery = time.Second
 // peers are an identity's open connections, accepted and dialled. They last for months, so
 // whoever has one would hardly notice that its certificate was revoked, or its authority dropped.
 type peers struct {
-	mu   sync.Mutex
-	open []*peer // a review is due unless this is empty
+	mu    sync.Mutex
+	open  []*peer     // a review is due unless this is empty
+	plays fleet.Roles // see [Identity.Play]
 }
 
 type peer struct {
@@ -34,12 +36,12 @@ type peer struct {
 // admit returns the last check of a handshake on conn: that the other end has one of the roles.
 func (id *Identity) admit(conn net.Conn, roles fleet.Roles) func(tls.ConnectionState) error {
 	return func(s tls.ConnectionState) error {
+		id.peers.mu.Lock() // so that no rule comes between the check and the list
+		defer id.peers.mu.Unlock()
 		p := &peer{conn: conn, chains: s.VerifiedChains, roles: id.Roles(s.PeerCertificates[0])}
-		if err := id.Demand(s.PeerCertificates[0], roles); err != nil {
+		if err := cmp.Or(id.checkOwnRole(), id.Demand(s.PeerCertificates[0], roles)); err != nil {
 			return err
 		}
-		id.peers.mu.Lock()
-		defer id.peers.mu.Unlock()
 		if id.peers.open = append(id.peers.open, p); len(id.peers.open) == 1 {
 			time.AfterFunc(reviewEvery, id.review)
 		}
@@ -62,8 +64,9 @@ func (id *Identity) hangUp() {
 		return
 	}
 	roots, rules := id.roots.current(), id.rules.Load()
+	lapsed := sync.OnceValue(func() bool { return id.checkOwnRole() != nil })
 	for _, p := range id.peers.open {
-		if p.checkedRoots != roots && !p.trustedBy(roots) || p.checkedRules != rules && id.Roles(p.chains[0][0]) != p.roles {
+		if p.checkedRoots != roots && !p.trustedBy(roots) || p.checkedRules != rules && (lapsed() || id.Roles(p.chains[0][0]) != p.roles) {
 			p.conn.Close()
 		}
 		p.checkedRoots, p.checkedRules = roots, rules

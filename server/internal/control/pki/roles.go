@@ -52,6 +52,21 @@ func (id *Identity) Heed(more Rules) (news bool) {
 	return news
 }
 
+// Play has id make and keep no connection while its own certificate does not count in that role. Others would go on
+// admitting it in its other roles, and so a daemon that had been removed could join again.
+func (id *Identity) Play(role fleet.Roles) {
+	id.peers.mu.Lock()
+	defer id.peers.mu.Unlock()
+	id.peers.plays = role
+}
+
+func (id *Identity) checkOwnRole() error {
+	if id.peers.plays == 0 {
+		return nil
+	}
+	return id.Demand(id.Certificate(), id.peers.plays)
+}
+
 // Rules returns all that id has heeded.
 func (id *Identity) Rules() Rules {
 	if rules := id.rules.Load(); rules != nil {

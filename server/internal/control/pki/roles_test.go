@@ -1,7 +1,12 @@
 package pki_test
 
 import (
+	"crypto/tls"
+	"io"
+	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -36,5 +41,36 @@ func TestACertificateCountsForWhatTheRulesLeaveIt(t *testing.T) {
 		if got := id.Roles(id.Certificate()); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+func TestADaemonHasNoConnectionWhileItsOwnRoleIsRevoked(t *testing.T) {
+	authority, dir := must(pki.NewAuthority()), t.TempDir()
+	agent, store := issue(t, authority, dir, "gw1"), issue(t, authority, t.TempDir(), "store1")
+	agent.Play(fleet.GatewayRole)
+	ln := must(tls.Listen("tcp", loopback.String()+":0", store.Server()))
+	defer ln.Close()
+	go func() {
+		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
+			go func() { _, _ = io.Copy(io.Discard, conn); conn.Close() }()
+		}
+	}()
+	connect := func() (net.Conn, error) {
+		return agent.Handshake(t.Context(), must(net.Dial("tcp", ln.Addr().String())), ln.Addr().String(), fleet.StoreRole)
+	}
+	revoke := func(role fleet.Roles) {
+		agent.Heed(pki.Rules{Revoked: fleet.Revocations{{Holder: "gw1", Roles: role, At: time.Now().Unix()}}})
+	}
+	conn := must(connect())
+	revoke(fleet.FrontRole)
+	if _, err := conn.Write([]byte{1}); err != nil {
+		t.Fatalf("it hung up for a role that it does not play: %v", err)
+	}
+	revoke(fleet.GatewayRole)
+	if _, err := conn.Write([]byte{1}); err == nil {
+		t.Error("it kept its connection")
+	}
+	if _, err := connect(); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("it made another: %v", err)
 	}
 }

@@ -36,24 +36,25 @@ func Discards(ops []*pb.RequestOp) bool {
 	return string(del.GetKey()) == root && string(del.GetRangeEnd()) == clientv3.GetPrefixRangeEnd(root)
 }
 
-// Doubt returns the write that notes w's doubt, or nil if that has been noted.
-func (w Writer) Doubt() *pb.PutRequest {
-	if kv := w.get(w.doubtKey()); kv != nil && string(kv.Value) == w.Generation() {
+// Doubt returns the write that notes w's doubt, unless that has been noted.
+func (w Writer) Doubt() []*pb.RequestOp {
+	if string(w.get(w.doubtKey()).GetValue()) == w.generation() {
 		return nil
 	}
-	return &pb.PutRequest{Key: []byte(w.doubtKey()), Value: []byte(w.Generation())}
+	return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(w.doubtKey()), Value: []byte(w.generation())}}}}
 }
 
 func (w Writer) doubtKey() string { return doubtsPrefix + strings.Trim(fmt.Sprint(w.Addrs), "[]") }
 
 // Seconded reports whether another host doubts this generation, or the fleet has no other.
+// Of two doubts that come at once, the later is judged again, and finds the earlier.
 func (w Writer) Seconded() bool {
 	isOwn := func(text string) bool { addr, _ := netip.ParseAddr(text); return w.has(addr) && !addr.IsLoopback() }
 	for _, kv := range w.under(doubtsPrefix) {
-		if string(kv.Value) == w.Generation() && !slices.ContainsFunc(strings.Fields(string(kv.Key[len(doubtsPrefix):])), isOwn) && string(kv.Key) != w.doubtKey() {
+		if string(kv.Value) == w.generation() && !slices.ContainsFunc(strings.Fields(string(kv.Key[len(doubtsPrefix):])), isOwn) && string(kv.Key) != w.doubtKey() {
 			return true
 		}
 	}
-	members, err := withMembers(fleet.Members{}, w.under(membersPrefix))
+	members, err := w.tryMembers(membersPrefix) // a store that cannot be read is just what may have to be emptied
 	return err == nil && !slices.ContainsFunc(members.AddrsBeyond(fleet.Members{}), func(addr netip.Addr) bool { return !w.has(addr) })
 }

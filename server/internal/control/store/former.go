@@ -26,7 +26,7 @@ func parseFormer(name string) (f fleet.Front) {
 
 func putFormer(fronts ...fleet.Front) (ops []clientv3.Op) {
 	for _, f := range fronts {
-		ops = append(ops, putJSON(formerPrefix+formerName(f), struct{}{}))
+		ops = append(ops, putJSON(formerPrefix+formerName(f), struct{ Mode fleet.Mode }{f.Mode}))
 	}
 	return ops
 }

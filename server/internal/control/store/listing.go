@@ -70,6 +70,7 @@ func (s *Store) list(ctx context.Context, reads ...clientv3.Op) (listing, answer
 		return listing{}, resp, err
 	}
 	s.listed.Store(&l)
+	s.Heed(l.members)
 	return l, resp, nil
 }
 

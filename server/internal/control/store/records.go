@@ -22,7 +22,6 @@ func (s *Store) Members(ctx context.Context) (fleet.Members, error) {
 	if err != nil {
 		return fleet.Members{}, err
 	}
-	s.Heed(l.members)
 	return withMembers(l.members, nil) // a copy
 }
 

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -23,8 +26,10 @@ func (s *Store) Revoke(ctx context.Context, r fleet.Revocation) error {
 	return err
 }
 
+func revokedOf(holder string) string { return revokedPrefix + url.QueryEscape(holder) + "@" }
+
 func revokedKey(r fleet.Revocation) string {
-	return fmt.Sprintf("%s%s@%d@%012d", revokedPrefix, url.QueryEscape(r.Holder), r.Roles, r.At)
+	return fmt.Sprintf("%s%d@%012d", revokedOf(r.Holder), r.Roles, r.At)
 }
 
 func putRevoked(all ...fleet.Revocation) (ops []clientv3.Op) {
@@ -51,19 +56,47 @@ func rulesOf(m fleet.Members) pki.Rules {
 // Heed has the connection's identity judge certificates as those members do. Reading, following or reminding the store does that too.
 func (c *connection) Heed(m fleet.Members) { c.id.Heed(rulesOf(m)) }
 
-// StampIn returns that of a store's members, which changes whenever its rules do.
-func StampIn(read func(key, end string) []*mvccpb.KeyValue) Stamp {
-	for _, kv := range read(membersStampKey, "") {
+// Stamp returns that of the members, which changes whenever the rules do.
+func (v *View) Stamp() Stamp {
+	for _, kv := range v.read(membersStampKey, "") {
 		return stampOf(kv)
 	}
 	return Stamp{}
 }
 
-// RulesIn returns the rules that a store has, for its door. read is as in a [Writer].
-func RulesIn(read func(key, end string) []*mvccpb.KeyValue) pki.Rules {
-	w := Writer{Read: read}
-	versions, _ := withVersions(version.Fleet{}, w.under(versionsPrefix)) // a door may be older than its fleet
-	members, _ := withMembers(fleet.Members{}, w.under(revokedPrefix))
-	members.Versions = versions
-	return rulesOf(members)
+// Rules returns those that the store has. It takes each record by itself, so that a damaged one hides no other.
+func (v *View) Rules() (rules pki.Rules) {
+	var m fleet.Members
+	for _, kv := range v.read(versionsPrefix, clientv3.GetPrefixRangeEnd(versionsPrefix)) {
+		m.Versions, _ = withVersions(m.Versions, []*mvccpb.KeyValue{kv}) // a door may be older than its fleet
+	}
+	var revoked []fleet.Revocation
+	for _, kv := range v.read(revokedPrefix, clientv3.GetPrefixRangeEnd(revokedPrefix)) {
+		if r, ok := revocationAt(string(kv.Key)); ok {
+			revoked = append(revoked, r)
+		}
+	}
+	m.Revoked = m.Revoked.With(revoked...)
+	return rulesOf(m)
+}
+
+// revocationAt is the inverse of revokedKey.
+func revocationAt(key string) (r fleet.Revocation, ok bool) {
+	holder, rest, _ := strings.Cut(strings.TrimPrefix(key, revokedPrefix), "@")
+	r.Holder, _ = url.QueryUnescape(holder)
+	_, _ = fmt.Sscanf(rest, "%d@%d", &r.Roles, &r.At) // if either fails, the keys differ
+	return r, revokedKey(r) == key
+}
+
+// RelyOnRules adds to the view's conditions that the store has no newer rule for a certificate with those holders.
+func (v *View) RelyOnRules(holders []string) {
+	v.relyOn(unchangedSince(versionsPrefix, v.Revision))
+	for _, holder := range holders {
+		v.relyOn(unchangedSince(revokedOf(holder), v.Revision))
+	}
+}
+
+// TellsKeys reports whether the events of a watch have the keys of the signals.
+func TellsKeys(events []*mvccpb.Event) bool {
+	return slices.ContainsFunc(events, func(e *mvccpb.Event) bool { return bytes.HasPrefix(e.Kv.Key, []byte(keysPrefix)) })
 }

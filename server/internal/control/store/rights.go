@@ -11,21 +11,23 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // ErrRefused says that the door of "relay store" does not let this certificate do that.
 var ErrRefused = errors.New("the store refuses")
 
-// A Writer is a gateway or a front at the store's door. Operators and the store's members are not asked what they write.
+// A Writer is a caller at the store's door.
 type Writer struct {
-	Roles fleet.Roles
-	Addrs []netip.Addr // in its certificate. Its name there need not be its name in the fleet
-	// Read returns the keys from key up to end, or just key if end is empty, as they are before the write.
-	Read func(key, end string) []*mvccpb.KeyValue
+	*View
+	Roles   fleet.Roles  // that still count
+	Addrs   []netip.Addr // in its certificate. Its name there need not be its name in the fleet
+	Trusted bool         // as an operator or a member of the store is, with all but [Writer.checkJoin]
+	// Owns reports whether a lease was granted to it. A key on another's would last for as long as that one renews it.
+	Owns func(lease int64) bool
 }
 
 // A write puts a value, or deletes the keys that begin with key.
@@ -87,14 +89,54 @@ var rules = []rule{
 	{key: buriedPrefix, roles: fleet.FrontRole, may: puts},
 }
 
-// Check returns an error that names the first write, in either branch of a transaction, which w may not make.
-func (w Writer) Check(then, otherwise []*pb.RequestOp) error {
-	key := cmp.Or(w.firstRefused(then), w.firstRefused(otherwise))
-	if key == "" || w.believesMemories() && !slices.ContainsFunc(flatten(slices.Concat(then, otherwise)), endsGeneration) {
+// Check returns an error that names the first write, in one branch of a transaction, which w may not make. It also fails if its view has.
+func (w Writer) Check(ops []*pb.RequestOp) error {
+	why := w.check(ops)
+	return cmp.Or(w.Err(), why)
+}
+
+func (w Writer) check(ops []*pb.RequestOp) error {
+	if err := w.checkJoin(ops); err != nil || w.Trusted {
+		return err
+	}
+	writes := flatten(ops)
+	for _, op := range writes {
+		if put := op.GetRequestPut(); put.GetLease() != 0 && !w.Owns(put.Lease) {
+			return fmt.Errorf("the lease for %q was granted to another certificate", put.Key)
+		}
+	}
+	key := w.firstRefused(ops)
+	if key == "" || w.believesMemories() && !slices.ContainsFunc(writes, endsGeneration) {
 		return nil
 	}
 	return fmt.Errorf("a certificate for %v may not write %q", w.Roles, key)
 }
+
+// checkJoin keeps a host from joining in a role that it lacks, whatever its other roles allow. No command could reach that daemon.
+// It passes over a memory of the host, which is put in a nested transaction.
+func (w Writer) checkJoin(ops []*pb.RequestOp) error {
+	for _, op := range ops {
+		var was, is steering.Peer // of a front, only the address
+		put, role := op.GetRequestPut(), fleet.GatewayRole
+		key := string(put.GetKey())
+		if strings.HasPrefix(key, frontsPrefix) {
+			role = fleet.FrontRole
+		} else if !strings.HasPrefix(key, gatewaysPrefix) {
+			continue
+		}
+		if w.Roles.HasAny(role) || json.Unmarshal(put.Value, &is) != nil || !w.has(is.Addr) ||
+			role == fleet.GatewayRole && (is.Incarnation == fleet.Missing || is.Incarnation == fleet.NeverBooted) {
+			continue
+		}
+		if w.record(key, &was); was != is {
+			return fmt.Errorf("a certificate for %v may not join as a %v: that role has been revoked, or was never given", w.Roles, role)
+		}
+	}
+	return nil
+}
+
+// Writes reports whether a transaction could change anything.
+func Writes(txn *pb.TxnRequest) bool { return len(flatten(txn.Success))+len(flatten(txn.Failure)) > 0 }
 
 // believesMemories reports whether the store is empty or being restored, for then any node may put anything back.
 func (w Writer) believesMemories() bool { return w.get(generationKey) == nil || w.get(stageKey) != nil }
@@ -140,23 +182,6 @@ func (w Writer) firstRefused(ops []*pb.RequestOp) string {
 
 func always(Writer, write) bool   { return true }
 func puts(_ Writer, c write) bool { return !c.delete }
-
-func (w Writer) get(key string) *mvccpb.KeyValue {
-	for _, kv := range w.Read(key, "") {
-		return kv
-	}
-	return nil
-}
-
-func (w Writer) under(prefix string) []*mvccpb.KeyValue {
-	return w.Read(prefix, clientv3.GetPrefixRangeEnd(prefix))
-}
-
-// record decodes what is stored at key, if anything is.
-func (w Writer) record(key string, into any) (found bool) {
-	kv := w.get(key)
-	return kv != nil && json.Unmarshal(kv.Value, into) == nil
-}
 
 func (w Writer) has(addr netip.Addr) bool { return slices.Contains(w.Addrs, addr) }
 
@@ -212,20 +237,12 @@ func (w Writer) mayEditOrder(c write) bool {
 	} else if !c.delete || !w.Roles.HasAny(fleet.FrontRole) {
 		return false
 	}
-	members, _ := withMembers(fleet.Members{}, w.under(membersPrefix))
-	return slices.Contains(members.LiftedSinceMissed(), c.name)
+	w.get(c.key) // it may have been given again
+	return slices.Contains(w.members(membersPrefix).LiftedSinceMissed(), c.name)
 }
 
 // isPast keeps a node from saying that this very generation has ended, for which every other would empty the store.
 func (w Writer) isPast(c write) bool {
 	var g string
-	return json.Unmarshal(c.value, &g) == nil && g == c.name && g != w.Generation()
-}
-
-// Generation returns the store's, if it has one.
-func (w Writer) Generation() string {
-	if kv := w.get(generationKey); kv != nil {
-		return string(kv.Value)
-	}
-	return ""
+	return json.Unmarshal(c.value, &g) == nil && g == c.name && g != w.generation()
 }

@@ -35,7 +35,11 @@ func (w Writer) mayEditBase(c write) bool {
 	if !ok || after.Owner != owner || w.owns(owner) {
 		return ok && after.Owner == owner
 	}
-	before, _, err := logIn(owner, w.Read(c.key, ""), w.under(changesOf(owner)), anyBuckets)
+	var base []*mvccpb.KeyValue
+	if kv := w.get(c.key); kv != nil {
+		base = append(base, kv)
+	}
+	before, _, err := logIn(owner, base, w.under(changesOf(owner)), anyBuckets)
 	return err == nil && onlyInherits(after.Since(before)) || !w.lives(owner)
 }
 
@@ -71,7 +75,10 @@ func onlyInherits(c steering.Change) bool {
 
 // lives reads every gateway's record, so it is asked last.
 func (w Writer) lives(owner steering.Peer) bool {
-	members, _ := withMembers(fleet.Members{}, w.under(gatewaysPrefix))
-	_, known := members.At(owner.Addr)
+	members := w.members(gatewaysPrefix)
+	g, known := members.At(owner.Addr)
+	if known {
+		w.get(gatewaysPrefix + g.Name)
+	}
 	return known && !members.IsDead(owner)
 }

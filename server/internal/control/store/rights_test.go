@@ -34,14 +34,14 @@ func holdingsWith(owner steering.Peer, claims, inherited int) steering.Holdings 
 func writerAt(addr netip.Addr, roles fleet.Roles, more ...clientv3.Op) Writer {
 	contents := append(more, putNewGeneration(), putJSON(gatewaysPrefix+living.Name, living), putJSON(gatewaysPrefix+buried.Name, buried),
 		putBase(holdingsWith(living.Peer, 8, 0)), putBase(holdingsWith(buried.Peer, 8, 0)))
-	return Writer{Roles: roles, Addrs: []netip.Addr{addr}, Read: func(from, end string) (kvs []*mvccpb.KeyValue) {
+	return Writer{Roles: roles, Addrs: []netip.Addr{addr}, View: &View{Read: func(from, end string) (kvs []*mvccpb.KeyValue, _ error) {
 		for _, op := range contents {
 			if key := string(op.KeyBytes()); key == from || key > from && key < end {
 				kvs = append(kvs, &mvccpb.KeyValue{Key: op.KeyBytes(), Value: op.ValueBytes()})
 			}
 		}
-		return kvs
-	}}
+		return kvs, nil
+	}}}
 }
 
 func asSent(ops ...clientv3.Op) (sent []*pb.RequestOp) {
@@ -83,10 +83,10 @@ func TestWhatANodeMayWriteOfAnother(t *testing.T) {
 	} {
 		for _, role := range []fleet.Roles{fleet.GatewayRole, fleet.FrontRole} {
 			other := netip.MustParseAddr("10.0.0.9")
-			if err := writerAt(other, role).Check(asSent(c.ops...), nil); (err == nil) != c.may.HasAny(role) {
+			if err := writerAt(other, role).Check(asSent(c.ops...)); (err == nil) != c.may.HasAny(role) {
 				t.Errorf("%s, by a %v: %v", name, role, err)
 			}
-			if err := writerAt(other, role, clientv3.OpPut(stageKey, string(fleet.Restoring))).Check(asSent(c.ops...), nil); err != nil {
+			if err := writerAt(other, role, clientv3.OpPut(stageKey, string(fleet.Restoring))).Check(asSent(c.ops...)); err != nil {
 				t.Errorf("%s, by a %v, in a restoration: %v", name, role, err)
 			}
 		}
@@ -99,7 +99,7 @@ func BenchmarkTheDoorChecksAHandoffsWrite(b *testing.B) {
 		w, sent := writerAt(living.Addr, fleet.GatewayRole), asSent(ops...)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if err := w.Check(sent, nil); err != nil {
+				if err := w.Check(sent); err != nil {
 					b.Fatal(err)
 				}
 			}

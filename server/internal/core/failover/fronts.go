@@ -53,8 +53,8 @@ func (o *otherFronts) count() (names []string) {
 	return names
 }
 
-// passesOver reports whether a death goes without a front.
-func (e Evidence) passesOver(front string) bool {
+// PassesOver reports whether a death goes without a front: no other hears it, even by way of the routers.
+func (e Evidence) PassesOver(front string) bool {
 	waits := func(r *Report) bool { return r != nil && !slices.Contains(r.Lost, front) }
 	return e.Fronts[front] == nil && len(e.Absent()) < len(e.Fronts) && len(e.where(waits)) == 0
 }

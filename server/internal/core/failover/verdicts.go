@@ -114,7 +114,7 @@ func (e Evidence) confirmed(p steering.Peer, list func(*Report) []steering.Peer,
 
 // awaited returns the fronts whose reports match, and those that have none and are not passed over.
 func (e Evidence) awaited(match func(*Report) bool) []string {
-	return slices.DeleteFunc(e.where(func(r *Report) bool { return r == nil || match(r) }), e.passesOver)
+	return slices.DeleteFunc(e.where(func(r *Report) bool { return r == nil || match(r) }), e.PassesOver)
 }
 
 // Absent returns the fronts that cannot be asked.
@@ -141,4 +141,15 @@ func (e Evidence) where(match func(*Report) bool) (fronts []string) {
 // Unready returns the fronts that cannot confirm a death: the absent that are heard, and those whose daemons have only just started.
 func (e Evidence) Unready() []string {
 	return e.awaited(func(r *Report) bool { return len(r.Unsure) > 0 })
+}
+
+// Missing returns the fronts that say that they have found p silent. One that has no report says nothing.
+func (e Evidence) Missing(p steering.Peer) []string {
+	fronts := e.where(func(r *Report) bool { return r != nil && slices.Contains(r.Silent, p) })
+	for name, r := range e.Drained {
+		if slices.Contains(r.Silent, p) {
+			fronts = append(fronts, name)
+		}
+	}
+	return fronts
 }

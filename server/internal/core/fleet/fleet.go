@@ -99,7 +99,7 @@ type Members struct {
 	Gone []steering.Peer `json:",omitempty"`
 	// Buried are incarnations that were dying or dead when the store lost its contents. No death is undone, so no such memory is stale.
 	Buried []steering.Peer `json:",omitempty"`
-	// FormerFronts were removed. Each has only its address and its last KeySerial, for a later front there has a higher one.
+	// FormerFronts were removed. Each has only its address, its last mode if that is known, and its last KeySerial, for a later front there has a higher one.
 	FormerFronts []Front `json:",omitempty"`
 	// Ended are the store's earlier generations. A store that has one of them has been put back from a backup.
 	Ended []string `json:",omitempty"`

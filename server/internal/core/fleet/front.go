@@ -46,3 +46,12 @@ func (m Members) FrontNamed(name string) (Front, bool) {
 	}
 	return Front{}, false
 }
+
+// HasStrayFront reports whether a front was removed without a drain, and none has come in its place.
+// Nobody can tell a host that is off from one that is cut off, so it may still be claiming the VIPs.
+func (m Members) HasStrayFront() bool {
+	return slices.ContainsFunc(m.FormerFronts, func(former Front) bool {
+		replaced := slices.ContainsFunc(m.Fronts, func(f Front) bool { return f.Addr == former.Addr })
+		return former.Mode != Drained && !replaced && former.KeySerial == m.LastRemovedAt(former.Addr)
+	})
+}

@@ -76,7 +76,7 @@ type front struct {
 	unheardGates   atomic.Value                     // the names of some of those
 	held           atomic.Value                     // see holds
 	unwelcome      atomic.Bool                      // one of them refuses its packets
-	missesPeer     atomic.Bool                      // some front's kernel does not answer its pings
+	missesPeer     atomic.Bool                      // some front's kernel does not answer its pings, or was removed when it did not
 	silentPeers    atomic.Pointer[[]string]         // those that it does not hear by way of the routers either
 	peerBack       chan struct{}                    // one of those that it missed has answered
 	fail           context.CancelCauseFunc

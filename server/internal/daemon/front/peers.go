@@ -134,7 +134,7 @@ func (f *front) pingPeers(ctx context.Context, pinger *datapath.Pinger) {
 			}
 			pinger.Ping(p.Addr)
 		}
-		f.missesPeer.Store(len(unheard) > 0)
+		f.missesPeer.Store(len(unheard) > 0 || f.members().HasStrayFront())
 		f.silentPeers.Store(&silent)
 		were := f.progress.get().Unheard
 		f.progress.setUnheard(unheard)

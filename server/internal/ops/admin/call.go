@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -99,4 +100,11 @@ func (c *Client) askOnce(ctx context.Context, g fleet.Gateway) (*wire.GatewaySta
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	return c.agents.Status(ctx, g.Addr)
+}
+
+func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	if c.dial != nil {
+		return c.dial(ctx, addr)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }

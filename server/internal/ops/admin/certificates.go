@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"net"
 	"net/netip"
 	"slices"
 
@@ -41,13 +40,7 @@ func (c *Client) certificatesInUse(ctx context.Context, m fleet.Members) (all []
 
 // certificateAt makes a connection of its own, since an open one may be from before a renewal.
 func (c *Client) certificateAt(ctx context.Context, addr string) *x509.Certificate {
-	dial := c.dial
-	if dial == nil {
-		dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
-	}
-	conn, err := dial(ctx, addr)
+	conn, err := c.dialTCP(ctx, addr)
 	if err == nil {
 		conn, err = c.id.Handshake(ctx, conn, addr, fleet.AllRoles, "h2")
 	}

@@ -20,20 +20,22 @@ func (c *Client) DeclareDead(ctx context.Context, names ...string) error {
 		return err
 	}
 	return Each(names, func(_ int, name string) error {
-		if err := insist(ctx, deadPatience, func(ctx context.Context) error { return c.tryDead(ctx, name) }); err != nil {
+		if err := insist(ctx, deadPatience, func(ctx context.Context) error { return c.tryDead(ctx, name, names) }); err != nil {
 			return fmt.Errorf("%s was not declared dead: %w", name, err)
 		}
 		return nil
 	})
 }
 
-func (c *Client) tryDead(ctx context.Context, name string) error {
+func (c *Client) tryDead(ctx context.Context, name string, off []string) error {
 	g, err := c.find(ctx, name)
 	if err != nil || g.Life == fleet.Dead {
 		return err
 	} else if g.Incarnation == fleet.NeverBooted {
 		return refusal{errors.New("it has never booted")}
 	}
+	answers := make(chan bool, 1)
+	go func() { answers <- c.kernelAnswers(ctx, g.Addr) }()
 	if _, err := c.askOnce(ctx, g); err == nil {
 		return refusal{errors.New("its agent answers, so its host is not off")}
 	}
@@ -45,8 +47,14 @@ func (c *Client) tryDead(ctx context.Context, name string) error {
 		return errors.New("its agent is in touch with the store, or its clients are being served, so its host is not off")
 	}
 	// The fronts are slow to report a drained gateway, which has no clients to lose.
-	if hearing := e.Hearing(g.Peer); g.Life == fleet.Alive && (g.Mode != fleet.Drained || g.Incarnation == fleet.Missing) && len(hearing) > 0 {
-		return fmt.Errorf("%s can still hear it, so its host is not off", Abridge(hearing))
+	if g.Life == fleet.Alive && (g.Mode != fleet.Drained || g.Incarnation == fleet.Missing) {
+		m, err := c.store.Members(ctx)
+		if err != nil {
+			return err
+		}
+		if err := (inquest{e, m, off, c.askAbsent(ctx, m, e), <-answers}).doubt(g); err != nil {
+			return err
+		}
 	}
 	return c.store.DeclareDead(ctx, g)
 }

@@ -17,6 +17,8 @@ const removalPatience = 30 * time.Second
 
 var errLeaseMayLast = errors.New("not every front has confirmed that its lease is over; see 'relay status', or run 'relay dead' if its host is off")
 
+var errMayCarry = errors.New("it is not drained, and may still carry packets; start its daemon and drain it, or power it off")
+
 // A refusal is a reason that waiting will not change.
 type refusal struct{ error }
 
@@ -78,7 +80,11 @@ func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) (kept fleet.Rol
 			wait, cancel := context.WithTimeout(ctx, reachTimeout)
 			defer cancel()
 			if unheard, err := c.store.AwaitFronts(wait); !slices.Contains(unheard, now) {
-				return errors.Join(errors.New("it is not drained, and may still carry packets"), err)
+				return errors.Join(errMayCarry, err)
+			}
+			// One that is only cut from the other fronts still gets packets from the routers, and the gates would drop them.
+			if e, err := c.store.Evidence(ctx); err != nil || !e.PassesOver(f.Name) {
+				return errors.Join(errMayCarry, err)
 			}
 		}
 		return all.Remove(ctx, f.Name)

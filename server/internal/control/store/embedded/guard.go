@@ -4,19 +4,15 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/x509"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -28,14 +24,14 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
-// A guard checks each call that comes through the clients' door. etcd sees no certificate,
+// A guard checks each call that comes through the clients' door, and refuses whatever it cannot judge. etcd sees no certificate,
 // so the door dials it from a socket with a name of its own, by which the guard finds that.
 type guard struct {
 	id       *pki.Identity
 	log      *slog.Logger
 	members  []netip.Addr
 	callers  sync.Map // a socket's name to its *x509.Certificate
-	server   atomic.Pointer[etcdserver.EtcdServer]
+	backend  atomic.Pointer[backend]
 	refusals rate.Sometimes
 	watches  atomic.Int64 // see gather.go
 
@@ -43,11 +39,10 @@ type guard struct {
 	heeded  store.Stamp // of the members, when the rules were last read
 }
 
-// isTrusted reports whether a caller may do anything. A member has the disk in any case.
-func (g *guard) isTrusted(cert *x509.Certificate) bool {
-	roles := g.id.Roles(cert)
+// trusts reports whether a caller may do anything. A member has the disk in any case.
+func (g *guard) trusts(w store.Writer) bool {
 	isMember := func(addr netip.Addr) bool { return slices.Contains(g.members, addr) }
-	return roles.HasAny(fleet.OperatorRole) || roles.HasAny(fleet.StoreRole) && slices.ContainsFunc(addrsIn(cert), isMember)
+	return w.Roles.HasAny(fleet.OperatorRole) || w.Roles.HasAny(fleet.StoreRole) && slices.ContainsFunc(w.Addrs, isMember)
 }
 
 // forNodes are the calls that the others may make. Their writes are checked too.
@@ -57,8 +52,8 @@ var forNodes = []string{
 	"/etcdserverpb.Cluster/MemberList", "/etcdserverpb.Maintenance/Status",
 }
 
-// longestLease, in seconds, keeps a sign of life from outlasting the certificate that gave it.
-const longestLease = 60
+// local are the other calls that change nothing in the members' logs. They work without a majority.
+var local = []string{pb.Maintenance_Defragment_FullMethodName, pb.Maintenance_Hash_FullMethodName, pb.Maintenance_HashKV_FullMethodName}
 
 // dial connects to etcd for the holder of cert, until forget is called.
 func (g *guard) dial(addr string, cert *x509.Certificate) (etcd net.Conn, forget func(), err error) {
@@ -69,41 +64,42 @@ func (g *guard) dial(addr string, cert *x509.Certificate) (etcd net.Conn, forget
 }
 
 func (g *guard) options() []grpc.ServerOption {
-	stream := func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		if _, err := g.admit(stream.Context(), info.FullMethod); err != nil {
-			return err
-		}
-		if info.FullMethod != pb.Watch_Watch_FullMethodName {
-			return handle(server, stream)
-		}
-		gathering := &gatherer{ServerStream: stream, watches: &g.watches}
-		defer gathering.end()
-		return handle(server, gathering)
-	}
 	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(g.call), grpc.ChainStreamInterceptor(stream),
+		grpc.ChainUnaryInterceptor(g.call), grpc.ChainStreamInterceptor(g.stream),
 		grpc.StaticStreamWindowSize(store.Window), grpc.StaticConnWindowSize(store.Window),
 	}
 }
 
-// admit returns the caller's certificate, if its writes must be checked.
-func (g *guard) admit(ctx context.Context, method string) (*x509.Certificate, error) {
-	g.heedStore(ctx)
+// A caller has been admitted by the rules of its view.
+type caller struct {
+	store.Writer
+	cert    *x509.Certificate
+	leases  leaseOwner
+	backend *backend
+}
+
+func (g *guard) admit(ctx context.Context, method string) (caller, error) {
+	b, now, err := g.heedStore()
+	if err != nil {
+		return caller{}, unavailable(err)
+	}
 	from, _ := peer.FromContext(ctx)
-	found, known := g.callers.Load(from.Addr.String())
-	if !known || g.id.Roles(found.(*x509.Certificate)) == 0 { // the caller may have a newer certificate for its next
-		return nil, status.Error(codes.Unavailable, "the door has closed this connection")
+	found, _ := g.callers.Load(from.Addr.String())
+	cert, known := found.(*x509.Certificate)
+	if !known || g.id.Roles(cert) == 0 { // the caller may have a newer certificate for its next
+		return caller{}, status.Error(codes.Unavailable, "the door has closed this connection")
 	}
-	cert, allowed := found.(*x509.Certificate), fleet.OperatorRole
-	if g.isTrusted(cert) {
-		return nil, nil
-	} else if slices.Contains(forNodes, method) {
-		allowed = fleet.AllRoles
+	c := caller{Writer: store.Writer{View: now, Roles: g.id.Roles(cert), Addrs: addrsIn(cert)}, cert: cert, backend: b}
+	c.Trusted, c.leases = g.trusts(c.Writer), leaseOwner{cert, c.Roles}
+	if c.Owns = c.leases.owns; !c.Trusted && !slices.Contains(forNodes, method) {
+		return caller{}, g.refuse(cert, g.id.Demand(cert, fleet.OperatorRole))
 	}
-	if err := g.id.Demand(cert, allowed); err != nil {
-		return nil, g.refuse(cert, err)
-	}
-	return cert, nil
+	return c, nil
+}
+
+// unavailable has the caller try again, at another member.
+func unavailable(why error) error {
+	return status.Error(codes.Unavailable, "the door cannot judge this call: "+why.Error())
 }
 
 func (g *guard) refuse(cert *x509.Certificate, why error) error {
@@ -111,65 +107,73 @@ func (g *guard) refuse(cert *x509.Certificate, why error) error {
 	return status.Error(codes.PermissionDenied, why.Error())
 }
 
-// linearizable is a read that waits until the member has applied all that was committed before it.
-var linearizable = []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte{0}}}}}
-
 func (g *guard) call(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	cert, err := g.admit(ctx, info.FullMethod)
+	method := info.FullMethod
+	if txn, answer := asWrite(request); txn != nil {
+		done, err := g.write(ctx, method, txn)
+		if err != nil {
+			return nil, err
+		}
+		return answer(done), nil
+	}
+	c, err := g.admit(ctx, method)
 	if err != nil {
 		return nil, err
 	}
-	if grant, ok := request.(*pb.LeaseGrantRequest); ok && cert != nil && grant.TTL > longestLease {
-		return nil, g.refuse(cert, fmt.Errorf("a node's lease lasts at most %d s", longestLease))
-	}
-	txn, isTxn := request.(*pb.TxnRequest)
-	if put, ok := request.(*pb.PutRequest); ok {
-		txn = &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}
-	}
-	if cert == nil || txn == nil {
+	if !slices.Contains(forNodes, method) && !slices.Contains(local, method) { // it may change the store, and can have no condition
+		if err := c.backend.catchUp(ctx); err != nil {
+			return nil, err
+		} else if _, err := g.admit(ctx, method); err != nil {
+			return nil, err
+		}
 		return handle(ctx, request)
 	}
-	server := g.server.Load()
-	if server == nil {
-		return nil, status.Error(codes.Unavailable, "the member is starting")
+	if grant, ok := request.(*pb.LeaseGrantRequest); ok && !c.Trusted {
+		if err := c.leases.name(grant); err != nil {
+			return nil, g.refuse(c.cert, err)
+		}
 	}
-	now := view{ctx: ctx, server: server}
-	w := store.Writer{Roles: g.id.Roles(cert), Addrs: addrsIn(cert), Read: now.read}
-	// Until the fleet is raised, a daemon may be too old to tell a refusal from a fault.
-	if (w.Check(txn.Success, txn.Failure) == nil || !g.id.Rules().NeedRoles) && now.err == nil {
-		return handle(ctx, request)
+	answer, err := handle(ctx, request)
+	if err == nil { // a read waits for a member that lags, which may bring the caller's revocation
+		_, err = g.admit(ctx, method)
 	}
-
-	// This member may lag, or the caller may, and then its own conditions fail. Neither is a reason to refuse.
-	trial := &pb.TxnRequest{Compare: txn.Compare, Success: linearizable, Failure: txn.Failure}
-	if err := w.Check(nil, txn.Failure); err != nil {
-		return nil, g.refuse(cert, err)
-	}
-	tried, err := try(ctx, trial, isTxn, server, handle)
-	if err != nil || !tried.Succeeded {
-		return tried, err
-	}
-	now = view{ctx: ctx, server: server, revision: tried.Header.Revision}
-	why := w.Check(txn.Success, nil)
-	if why != nil && store.Discards(txn.Success) {
-		why = now.second(w)
-	}
-	if now.err != nil {
-		return nil, status.Error(codes.Unavailable, now.err.Error())
-	} else if why != nil {
-		return nil, g.refuse(cert, why)
-	}
-	return handle(ctx, request)
+	return answer, err
 }
 
-// try uses the call's own handler if it can, since the caller may get the answer.
-func try(ctx context.Context, trial *pb.TxnRequest, isTxn bool, server *etcdserver.EtcdServer, handle grpc.UnaryHandler) (*pb.TxnResponse, error) {
-	if !isTxn {
-		return server.Txn(ctx, trial)
+func (g *guard) stream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	c, err := g.admit(stream.Context(), info.FullMethod)
+	if err != nil {
+		return err
 	}
-	answer, err := handle(ctx, trial)
-	tried, _ := answer.(*pb.TxnResponse)
-	return tried, err
+	stream = guardedAnswers{stream, g, info.FullMethod}
+	if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName && !c.Trusted {
+		stream = ownRenewals{stream, c.leases}
+	} else if info.FullMethod == pb.Watch_Watch_FullMethodName {
+		gathering := &gatherer{ServerStream: stream, watches: &g.watches}
+		defer gathering.end()
+		stream = gathering
+	}
+	return handle(server, stream)
+}
+
+// guardedAnswers ends a stream as soon as its certificate is revoked. The door hangs up too, but a moment later, and
+// a new key may come in that moment. Every daemon watches, so a watch's other events are not checked.
+type guardedAnswers struct {
+	grpc.ServerStream
+	guard  *guard
+	method string
+}
+
+func (s guardedAnswers) SendMsg(m any) error {
+	watched, isWatch := m.(*pb.WatchResponse)
+	for due := !isWatch || store.TellsKeys(watched.Events); due; runtime.Gosched() {
+		c, err := s.guard.admit(s.Context(), s.method)
+		if err != nil {
+			return err
+		}
+		due = c.Revision < watched.GetHeader().GetRevision() // etcd tells its watchers just before its readers
+	}
+	return s.ServerStream.SendMsg(m)
 }
 
 func addrsIn(cert *x509.Certificate) (addrs []netip.Addr) {
@@ -178,52 +182,4 @@ func addrsIn(cert *x509.Certificate) (addrs []netip.Addr) {
 		addrs = append(addrs, addr.Unmap())
 	}
 	return addrs
-}
-
-// A view reads the member's own copy.
-type view struct {
-	ctx      context.Context
-	server   *etcdserver.EtcdServer
-	revision int64 // zero is the latest
-	err      error // after which no reading counts
-}
-
-func (v *view) read(key, end string) []*mvccpb.KeyValue {
-	var until []byte
-	if end != "" {
-		until = []byte(end)
-	}
-	type outcome struct {
-		found *mvcc.RangeResult
-		err   error
-	}
-	// A server that has been removed stops by itself, and a read of its closed database would panic. It waits for what is attached.
-	done, ctx, kv, at := make(chan outcome, 1), v.ctx, v.server.KV(), mvcc.RangeOptions{Rev: v.revision}
-	v.server.GoAttach(func() {
-		found, err := kv.Range(ctx, []byte(key), until, at)
-		done <- outcome{found, err}
-	})
-	select {
-	case <-v.server.StoppingNotify():
-		v.err = errors.New("the member is stopping")
-	case o := <-done:
-		if o.err == nil {
-			return o.found.KVs
-		}
-		v.err = o.err
-	}
-	return nil
-}
-
-// second notes w's doubt before it looks for another, so that of two which come at once, one finds the other.
-func (v *view) second(w store.Writer) error {
-	if doubt := w.Doubt(); doubt != nil {
-		if _, err := v.server.Put(v.ctx, doubt); err != nil {
-			v.err = err
-		}
-	}
-	if v.revision = 0; w.Seconded() {
-		return nil
-	}
-	return store.ErrUnseconded
 }

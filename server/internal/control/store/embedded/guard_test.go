@@ -17,12 +17,12 @@ func TestTheDoorOutlivesAServerThatHasStoppedByItself(t *testing.T) {
 	<-etcd.Server.ReadyNotify()
 	_, err = etcd.Server.Put(t.Context(), &pb.PutRequest{Key: []byte("key")})
 	succeed(t, err)
-	v := view{ctx: t.Context(), server: etcd.Server}
-	if len(v.read("key", "")) != 1 {
-		t.Fatal(v.err)
+	v := backendOf(etcd.Server).view()
+	if kvs, err := v.Read("key", ""); len(kvs) != 1 {
+		t.Fatal(err)
 	}
 	etcd.Server.HardStop()
-	if v.read("key", ""); v.err == nil {
+	if _, err := v.Read("key", ""); err == nil {
 		t.Error("it took a closed database for an empty one")
 	}
 }

@@ -31,26 +31,28 @@ func (m *member) recallRules() error {
 }
 
 // heedStore comes before every call, so that a certificate stops working as soon as this member has the write that ends it.
-func (g *guard) heedStore(ctx context.Context) {
-	now := view{ctx: context.WithoutCancel(ctx), server: g.server.Load()}
-	if now.server == nil {
-		return
+// It returns a view that is no newer than the rules.
+func (g *guard) heedStore() (*backend, *store.View, error) {
+	b := g.backend.Load()
+	if b == nil {
+		return nil, nil, errors.New("the member is starting")
 	}
-	stamp := store.StampIn(now.read)
+	now := b.view()
+	stamp := now.Stamp()
 	g.heeding.Lock()
 	defer g.heeding.Unlock()
-	if stamp == g.heeded {
-		return
+	if stamp != g.heeded {
+		if g.id.Heed(now.Rules()); now.Err() == nil {
+			g.heeded = stamp
+		}
 	}
-	if g.id.Heed(store.RulesIn(now.read)); now.err == nil {
-		g.heeded = stamp
-	}
+	return b, now, now.Err()
 }
 
 // tendRules keeps the file up with the store, and the doors too while nobody calls, until ctx ends.
 func (m *member) tendRules(ctx context.Context) {
 	for saved := (pki.Rules{}); ; {
-		m.guard.heedStore(ctx)
+		_, _, _ = m.guard.heedStore() // while that fails, so does every call
 		if rules := m.identity.Rules(); rules.NeedRoles != saved.NeedRoles || !slices.Equal(rules.Revoked, saved.Revoked) {
 			text, err := json.Marshal(rules)
 			if err == nil {
