@@ -31,7 +31,7 @@ func TestARemovedGatewayStaysOutThoughItsHostKeepsAMemberOfTheStore(t *testing.T
 	r.MustRelay("remove", "gw3")
 	r.Do("kill", "gw3")
 	r.BootUnready("gw3", 10*time.Second)
-	if status := r.MustRelay("status").Stdout; strings.Contains(status, "\ngw3 ") {
+	if status := r.MustRelay("status"); strings.Contains(status, "\ngw3 ") {
 		t.Fatalf("it has joined again:\n%s", status)
 	}
 	r.Do("renew-cert", "gw3")
