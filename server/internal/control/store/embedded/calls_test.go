@@ -114,7 +114,7 @@ type visitor struct {
 func (d *doorway) visitor(roles fleet.Roles) visitor {
 	d.hosts++
 	addr := netip.AddrFrom4([4]byte{10, 0, byte(d.hosts >> 8), byte(d.hosts)})
-	d.guard.members = append(d.guard.members, addr)
+	d.members = append(d.members, addr)
 	d.callers.Store(addr.String(), d.issue(roles, addr).Certificate())
 	return visitor{d, peer.NewContext(d.t.Context(), &peer.Peer{Addr: &net.UnixAddr{Name: addr.String()}}), addr}
 }
