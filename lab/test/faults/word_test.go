@@ -12,7 +12,7 @@ import (
 func TestNobodyIsDeclaredDeadOnlyBecauseEveryDaemonIsStopped(t *testing.T) {
 	r := rig.Start(t, lab.Options{Gateways: 2, Fronts: lab.OnGateways, Workers: 1, EchoOnly: true, Grace: time.Hour})
 	conns := r.Connect(20)
-	for _, daemon := range []string{"agent", "front"} {
+	for _, daemon := range []string{"gateway", "front"} {
 		r.Between("kill-agent", "gw1", daemon)
 		r.Between("kill-agent", "gw2", daemon)
 	}

@@ -1,8 +1,9 @@
 package main
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
 	"path/filepath"
 	"strings"
@@ -60,9 +61,15 @@ address gets the role operator, and one with an address gets gateway, front and 
 			} else if roles == 0 && cmd.Flags().Changed("role") {
 				return cli.BadUsage(fmt.Errorf("--role is empty; the roles are %v", fleet.AllRoles))
 			}
+			given := map[string]fleet.Roles{}
 			for name, addrs := range holders {
-				if roles&^fleet.OperatorRole != 0 && len(addrs) == 0 {
-					return cli.BadUsage(fmt.Errorf("the role %v takes an address: give %s=ADDRESS", roles&^fleet.OperatorRole, name))
+				if given[name] = roles; roles == 0 {
+					if given[name], err = defaultRoles(filepath.Join(out, name), addrs); err != nil {
+						return err
+					}
+				}
+				if ofNodes := given[name] &^ fleet.OperatorRole; ofNodes != 0 && len(addrs) == 0 {
+					return cli.BadUsage(fmt.Errorf("the role %v takes an address: give %s=ADDRESS", ofNodes, name))
 				}
 			}
 			authority, err := pki.OpenAuthority(from)
@@ -70,8 +77,7 @@ address gets the role operator, and one with an address gets gateway, front and 
 				return err
 			}
 			for name, addrs := range holders {
-				dir := filepath.Join(out, name)
-				if err := authority.IssueFor(pki.Lifetime, cmp.Or(roles, defaultRoles(dir, addrs)), dir, name, addrs...); err != nil {
+				if err := authority.IssueFor(pki.Lifetime, given[name], filepath.Join(out, name), name, addrs...); err != nil {
 					return err
 				}
 			}
@@ -116,13 +122,17 @@ Give it a new certificate and run 'relay rekey', or else power it off and run 'r
 	return cmd
 }
 
-func defaultRoles(dir string, addrs []netip.Addr) fleet.Roles {
-	if was, err := pki.Load(dir); err == nil && pki.RolesIn(was.Certificate()) != 0 {
-		return pki.RolesIn(was.Certificate())
-	} else if len(addrs) == 0 {
-		return fleet.OperatorRole
+func defaultRoles(dir string, addrs []netip.Addr) (fleet.Roles, error) {
+	was, err := pki.ReadCertificate(dir)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return 0, fmt.Errorf("cannot tell which roles to renew, so give --role: %w", err)
+	case err == nil && pki.RolesIn(was) != 0:
+		return pki.RolesIn(was), nil
+	case len(addrs) == 0 && (err != nil || len(was.IPAddresses) == 0):
+		return fleet.OperatorRole, nil
 	}
-	return fleet.AllRoles &^ fleet.OperatorRole
+	return fleet.AllRoles &^ fleet.OperatorRole, nil
 }
 
 // parseHolders gives a name that is repeated all of its addresses.

@@ -24,7 +24,8 @@ func newRemoveCommand() *cobra.Command {
 and runs 'relay rekey'. The name and the address may then be used again, with a new certificate.
 
 First drain it and power it off. The command waits up to 30 s for
-the fleet to notice, and refuses while any client could depend on the node.`,
+the fleet to notice, and refuses while any client could depend on the node.
+If it is cut short, run it again.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !slices.Contains([]string{"", "gateway", "front"}, role) {
@@ -65,5 +66,10 @@ func remove(ctx context.Context, c *admin.Client, name, role string) (_ string, 
 		kept, err = c.RemoveFront(ctx, front)
 		return "front", kept, err
 	}
-	return "", 0, fmt.Errorf("the fleet has no such %s as %q; see 'relay status'", cmp.Or(role, "gateway or front"), name)
+	asked, _ := fleet.ParseRoles(role) // or either will do
+	was, kept, err := c.FinishRemoval(ctx, name, cmp.Or(asked, fleet.GatewayRole|fleet.FrontRole))
+	if errors.Is(err, admin.ErrNeverThere) {
+		err = fmt.Errorf("the fleet has no such %s as %q; see 'relay status'", cmp.Or(role, "gateway or front"), name)
+	}
+	return was.String(), kept, err
 }

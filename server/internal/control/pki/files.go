@@ -36,6 +36,9 @@ func (f *files[T]) lastGood() [][]byte {
 }
 
 func (f *files[T]) refresh() (err error) {
+	if len(f.paths) == 0 {
+		return nil
+	}
 	contents := make([][]byte, len(f.paths))
 	for i, path := range f.paths {
 		if contents[i], err = textfile.Read(path); err != nil {

@@ -57,6 +57,7 @@ func (p PEMs) Identity() (id *Identity, err error) {
 	if id = (&Identity{}); len(p.Roots) != 1 || len(p.Pair) != 2 {
 		return nil, errors.New("an identity has three files")
 	}
+	id.roots.contents, id.pair.contents = p.Roots, p.Pair
 	if id.roots.parsed, err = parseRoots(p.Roots); err == nil {
 		id.pair.parsed, err = parsePair(p.Pair)
 	}

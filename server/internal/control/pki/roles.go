@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -78,7 +79,9 @@ func (id *Identity) Rules() Rules {
 // Roles returns what the holder of cert, which has been verified, may act as.
 func (id *Identity) Roles(cert *x509.Certificate) fleet.Roles {
 	rules, roles := id.Rules(), RolesIn(cert)
-	if roles == 0 && !rules.NeedRoles {
+	if !hasHolder(cert) {
+		return 0
+	} else if roles == 0 && !rules.NeedRoles {
 		roles = fleet.AllRoles
 	}
 	if len(rules.Revoked) == 0 {
@@ -95,30 +98,49 @@ func (id *Identity) Roles(cert *x509.Certificate) fleet.Roles {
 
 // Demand returns an error unless the holder of cert, which has been verified, may act in one of the roles.
 func (id *Identity) Demand(cert *x509.Certificate, roles fleet.Roles) error {
-	name, issued := cert.Subject.CommonName, RolesIn(cert)
-	switch {
-	case id.Roles(cert).HasAny(roles):
+	if id.Roles(cert).HasAny(roles) {
 		return nil
+	} else if !hasHolder(cert) {
+		return errors.New("the certificate has no name or address, so it could never be revoked; give it one")
+	}
+	name, issued := Holders(cert)[0], RolesIn(cert)
+	switch {
 	case issued == 0 && id.Rules().NeedRoles:
 		return fmt.Errorf("the certificate of %q has no role; renew it with 'relay certs issue --role'", name)
 	case issued == 0 || issued.HasAny(roles):
-		return fmt.Errorf("the certificate of %q has been revoked; a new one would work", name)
+		return fmt.Errorf("the certificate of %q has been revoked; a new one would work, if it is dated after %s", name, id.revokedAt(cert).Format(time.DateTime+" MST"))
 	}
 	return fmt.Errorf("the certificate of %q has the role %v, and this takes %s", name, issued, strings.Join(roles.Names(), " or "))
 }
 
-// Holders returns each name by which cert can be revoked.
+func (id *Identity) revokedAt(cert *x509.Certificate) time.Time {
+	var at int64
+	for _, holder := range Holders(cert) {
+		at = max(at, id.Rules().Revoked.Latest(holder).At)
+	}
+	return time.Unix(at, 0).UTC()
+}
+
+// Holders returns each name by which cert can be revoked. It may have none in its subject.
 func Holders(cert *x509.Certificate) []string {
-	holders := []string{cert.Subject.CommonName}
+	holders := slices.Concat([]string{cert.Subject.CommonName}, cert.DNSNames, cert.EmailAddresses)
 	for _, ip := range cert.IPAddresses {
 		holders = append(holders, ip.String())
 	}
-	return holders
+	for _, uri := range cert.URIs {
+		holders = append(holders, uri.String())
+	}
+	return slices.DeleteFunc(slices.Compact(holders), func(name string) bool { return name == "" })
 }
 
-// IssuedAt allows for the backdating of Relay's own authorities. That of another only makes a new certificate seem older, which is safe.
+func hasHolder(cert *x509.Certificate) bool {
+	return cert.Subject.CommonName != "" || len(Holders(cert)) > 0
+}
+
+// IssuedAt allows for the backdating of the certificates that Relay issues, which last a year and that hour to the second.
+// The issuer's name alone would not do. The backdating of any other only makes it seem older, which is safe.
 func IssuedAt(cert *x509.Certificate) time.Time {
-	if strings.HasPrefix(cert.Issuer.CommonName, authorityPrefix) {
+	if strings.HasPrefix(cert.Issuer.CommonName, authorityPrefix) && cert.NotAfter.Sub(cert.NotBefore) == Lifetime+clockSkew {
 		return cert.NotBefore.Add(clockSkew)
 	}
 	return cert.NotBefore

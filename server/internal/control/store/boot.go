@@ -16,6 +16,9 @@ import (
 // It calls outdated if the node has lived since.
 func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members, outdated func()) error {
 	s.Heed(m.Members)
+	if m.Generation == "" { // it is of a fleet that has been founded again
+		return unlessRefused(s.keepRevoked(ctx, m.Members))
+	}
 	resp, err := s.txn(ctx, nil, clientv3.OpGet(stageKey))
 	g := resp.generation
 	if errors.Is(err, ErrNoFleet) ||

@@ -76,3 +76,16 @@ func (s *Store) expireFormerFronts(ctx context.Context) error {
 	}
 	return s.inBatches(ctx, ops)
 }
+
+// LastAddrOfFront returns where a front of that name last had a record in this generation, if one has.
+func (s *Store) LastAddrOfFront(ctx context.Context, name string) (addr netip.Addr, _ error) {
+	prefix := enrolledPrefix + name + "/"
+	resp, err := s.txn(ctx, nil, getPrefix(prefix, clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend)))
+	if err != nil {
+		return addr, err
+	}
+	for _, text := range names(results(resp, 0), prefix) {
+		addr, _ = netip.ParseAddr(text) // or it is another's, with a slash in its name
+	}
+	return addr, nil
+}

@@ -174,13 +174,19 @@ func putRememberedFront(f fleet.Front) clientv3.Op {
 	return clientv3.OpTxn([]clientv3.Cmp{unchanged(frontsPrefix+f.Name, 0), unchanged(formerPrefix+formerName(f), 0)}, putFront(f), nil)
 }
 
-// Remove forgets a front, or returns ErrConflict. No barrier waits for it until it registers again.
-func (all Fronts) Remove(ctx context.Context, name string) error {
-	ops := []clientv3.Op{clientv3.OpDelete(frontsPrefix + name), clientv3.OpDelete(progressPrefix + name), clientv3.OpDelete(reportsPrefix + name)}
-	if f, _ := all.FrontNamed(name); f.KeySerial > 0 {
+func forgetFront(f fleet.Front) []clientv3.Op {
+	ops := []clientv3.Op{clientv3.OpDelete(frontsPrefix + f.Name), clientv3.OpDelete(progressPrefix + f.Name), clientv3.OpDelete(reportsPrefix + f.Name)}
+	if f.KeySerial > 0 {
 		ops = append(ops, putFormer(f)...)
 	}
-	_, err := all.store.txn(ctx, []clientv3.Cmp{unchangedSince(frontsPrefix, all.Revision.Number)}, ops...)
+	return ops
+}
+
+// Remove forgets a front, or returns ErrConflict. No barrier waits for it until it registers again. The revocations come in the same write.
+func (all Fronts) Remove(ctx context.Context, name string, revoked ...fleet.Revocation) error {
+	f, _ := all.FrontNamed(name)
+	f.Name = name
+	_, err := all.store.txn(ctx, []clientv3.Cmp{unchangedSince(frontsPrefix, all.Revision.Number)}, append(revoke(revoked...), forgetFront(f)...)...)
 	if err == nil {
 		_ = all.store.expireFormerFronts(ctx) // or the next removal will
 	}

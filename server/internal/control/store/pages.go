@@ -3,12 +3,18 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
+	"os"
 	"regexp"
+	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/wire"
@@ -37,24 +43,52 @@ func webClient(id *pki.Identity, dial wire.Dialer) *http.Client {
 	return &http.Client{Transport: &http.Transport{DialTLSContext: secure, DisableKeepAlives: true}, Timeout: 2 * requestTimeout}
 }
 
-// page asks a member that answers. It returns nothing if that has no such page, for its port may serve only gRPC.
+// page asks a member that answers.
 func (c *connection) page(ctx context.Context, path string) ([]byte, error) {
 	member, err := c.member(ctx)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, member.Endpoints()[0]+path, nil)
+	return c.pageAt(ctx, member.Endpoints()[0]+path)
+}
+
+// pageAt returns nothing if the member has no such page, for its port may serve only gRPC. That it is out of reach is an error.
+func (c *connection) pageAt(ctx context.Context, where string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, where, nil)
 	if err != nil {
 		return nil, err
 	}
-	var text []byte
-	if resp, err := c.web.Do(request); err == nil {
-		defer resp.Body.Close()
-		if resp.StatusCode == http.StatusOK {
-			text, _ = io.ReadAll(io.LimitReader(resp.Body, maxPage))
-		}
+	resp, err := c.web.Do(request)
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" || os.IsTimeout(err) {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	} else if err != nil {
+		return nil, nil //nolint:nilerr // it has hung up on what is not gRPC
 	}
-	return text, nil
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, nil
+	}
+	return io.ReadAll(io.LimitReader(resp.Body, maxPage))
+}
+
+// IssuedPath is where a member of "relay store" says when the newest certificate that it has seen of a holder was issued, in Unix seconds.
+const IssuedPath = "/relay/issued"
+
+// LastIssued asks every member that it was told of, and returns the latest answer. Any other etcd has none.
+// It does without a member that is down, since a revocation must not wait for one.
+func (c *connection) LastIssued(ctx context.Context, holder string) int64 {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	dates := make([]int64, len(c.members))
+	for i, member := range c.members {
+		asking.Go(func() {
+			text, _ := c.pageAt(ctx, member.Endpoints()[0]+IssuedPath+"?holder="+url.QueryEscape(holder))
+			dates[i], _ = strconv.ParseInt(string(text), 10, 64)
+		})
+	}
+	asking.Wait()
+	return slices.Max(append(dates, 0))
 }
 
 // Exposed asks a member that answers for the list at ExposedPath. Any other etcd has none.
@@ -67,13 +101,13 @@ func (c *connection) Exposed(ctx context.Context) (exposed []netip.Prefix, _ err
 var activePeer = regexp.MustCompile(`(?m)^etcd_network_active_peers\{Local="([[:xdigit:]]+)",Remote="([[:xdigit:]]+)"\} 1$`)
 
 // linkedMembers returns a member that answers, and those to which it has a link. Only its metrics tell of one that this host cannot reach.
-func (c *connection) linkedMembers(ctx context.Context) (ids []uint64) {
-	text, _ := c.page(ctx, "/metrics") // without it, none is known to be up
+func (c *connection) linkedMembers(ctx context.Context) (ids []uint64, _ error) {
+	text, err := c.page(ctx, "/metrics")
 	for _, link := range activePeer.FindAllSubmatch(text, -1) {
 		for _, end := range link[1:] {
 			id, _ := strconv.ParseUint(string(end), 16, 64)
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	return ids, err
 }

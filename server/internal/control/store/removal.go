@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -36,8 +37,8 @@ func (s *Store) Retire(ctx context.Context, name string) error {
 // that was made at its address. So no bucket's highest epoch leaves the store.
 //
 // Its address stays listed as removed. A front that missed its death learns
-// from that to refuse its lease, and a peer to stop waiting for it.
-func (s *Store) RemoveGateway(ctx context.Context, g fleet.Gateway) error {
+// from that to refuse its lease, and a peer to stop waiting for it. The revocations come in the same write.
+func (s *Store) RemoveGateway(ctx context.Context, g fleet.Gateway, revoked ...fleet.Revocation) error {
 	key, bases, changes := gatewaysPrefix+g.Name, basesPrefix+g.Addr.String()+"/", changesPrefix+g.Addr.String()+"/"
 	free, err := s.checkLockout(ctx, g.Name)
 	if err != nil {
@@ -65,11 +66,18 @@ func (s *Store) RemoveGateway(ctx context.Context, g fleet.Gateway) error {
 		}
 	}
 	_, err = s.In(resp.generation).txn(ctx, []clientv3.Cmp{unchanged(key, results(resp, 0)[0].ModRevision), free},
-		clientv3.OpDelete(key), clientv3.OpDelete(witnessedPrefix+g.Name), deletePrefix(sightingsOf(g.Name)), deletePrefix(bases), deletePrefix(changes), clientv3.OpDelete(newClaimsKey(g.Addr)), putJSON(removedKey(g), g))
+		slices.Concat(revoke(revoked...), forgetGateway(g), []clientv3.Op{putJSON(removedKey(g), g)})...)
 	if err == nil {
 		_ = s.In(resp.generation).expireRemovals(ctx) // or the next removal will
 	}
 	return err
+}
+
+func forgetGateway(g fleet.Gateway) []clientv3.Op {
+	return []clientv3.Op{
+		clientv3.OpDelete(gatewaysPrefix + g.Name), clientv3.OpDelete(witnessedPrefix + g.Name), deletePrefix(sightingsOf(g.Name)),
+		deletePrefix(basesPrefix + g.Addr.String() + "/"), deletePrefix(changesPrefix + g.Addr.String() + "/"), clientv3.OpDelete(newClaimsKey(g.Addr)),
+	}
 }
 
 // expireRemovals unlists all but the latest, since every daemon keeps the list. The others still cannot join again.

@@ -145,6 +145,9 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 			return err
 		}
 	}
+	if err := s.keepRevoked(ctx, remembered); err != nil {
+		return err
+	}
 	removed, err := s.keepRemoved(ctx, remembered)
 	if err != nil {
 		return err
@@ -167,9 +170,6 @@ func (s *Store) addMissing(ctx context.Context, m Memory, highest steering.Epoch
 	}
 	ops = append(ops, putEnded(m, stored)...)
 	ops = append(ops, putCommits(remembered.Commits)...)
-	if !slices.Equal(stored.Revoked.With(remembered.Revoked...), stored.Revoked) {
-		ops = append(ops, putRevoked(remembered.Revoked...)...)
-	}
 	ops = append(ops, putEgress(remembered.Egress)...)
 	if remembered.Keys.Serial > stored.Keys.Serial {
 		ops = append(ops, putKeys(remembered.Keys)...)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -21,9 +23,15 @@ import (
 
 // Revoke stores a revocation. Every daemon and door that can reach the store heeds it within seconds.
 func (s *Store) Revoke(ctx context.Context, r fleet.Revocation) error {
-	earlier := clientv3.OpDelete(revokedKey(fleet.Revocation{Holder: r.Holder, Roles: r.Roles}), clientv3.WithRange(revokedKey(r)))
-	_, err := s.txn(ctx, nil, append(putRevoked(r), earlier)...)
+	_, err := s.txn(ctx, nil, revoke(r)...)
 	return err
+}
+
+func revoke(all ...fleet.Revocation) (ops []clientv3.Op) {
+	for _, r := range all {
+		ops = append(ops, clientv3.OpDelete(revokedKey(fleet.Revocation{Holder: r.Holder, Roles: r.Roles}), clientv3.WithRange(revokedKey(r))))
+	}
+	return append(putRevoked(all...), ops...)
 }
 
 func revokedOf(holder string) string { return revokedPrefix + url.QueryEscape(holder) + "@" }
@@ -37,6 +45,44 @@ func putRevoked(all ...fleet.Revocation) (ops []clientv3.Op) {
 		ops = append(ops, putJSON(revokedKey(r), r))
 	}
 	return ops
+}
+
+// keepRevoked stores the revocations that are remembered, before anything else of that memory.
+//
+// A removed host may have reached the empty store first, and put itself back. Any later node at its address would have brought that
+// revocation with it. So a record that is there without it is the removed host's, and goes in the write that shuts that host out.
+func (s *Store) keepRevoked(ctx context.Context, remembered fleet.Members) error {
+	for {
+		l, _, err := s.list(ctx)
+		if err != nil {
+			return err
+		}
+		var ops []clientv3.Op
+		var same []clientv3.Cmp
+		forgotten := map[string]bool{}
+		for _, r := range remembered.Revoked {
+			if l.members.Revoked.Covers(r) || len(ops) >= maxOps/2 {
+				continue
+			}
+			ops = append(ops, putRevoked(r)...)
+			addr, err := netip.ParseAddr(r.Holder)
+			if err != nil || l.stage == fleet.Whole {
+				continue
+			}
+			same = []clientv3.Cmp{unchangedSince(gatewaysPrefix, l.at.Number), unchangedSince(frontsPrefix, l.at.Number)}
+			if g, found := l.members.At(addr); found && r.Roles.HasAny(fleet.GatewayRole) && remembered.HasRemovedGateway(addr) && !forgotten[gatewaysPrefix+g.Name] {
+				ops, forgotten[gatewaysPrefix+g.Name] = append(ops, forgetGateway(g)...), true
+			}
+			if f, found := l.members.FrontAt(addr); found && r.Roles.HasAny(fleet.FrontRole) && remembered.HasRemovedFront(addr) && !forgotten[frontsPrefix+f.Name] {
+				ops, forgotten[frontsPrefix+f.Name] = append(ops, forgetFront(f)...), true
+			}
+		}
+		if len(ops) == 0 {
+			return nil
+		} else if _, err := s.In(l.at.Generation).txn(ctx, same, ops...); err != nil && !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
 }
 
 // withRevocation ignores a deletion, which comes with a later one, or with a wipe.

@@ -84,6 +84,7 @@ var rules = []rule{
 	{key: calledKey, roles: nodes, may: puts},
 
 	// What is still worth hearing from one who has missed a restoration. Fronts judge deaths in any case.
+	{key: revokedPrefix, roles: fleet.GatewayRole, may: func(w Writer, c write) bool { return puts(w, c) && w.isFounder() }},
 	{key: endedPrefix, roles: nodes, may: func(w Writer, c write) bool { return puts(w, c) && w.isPast(c) }},
 	{key: deadPrefix, roles: fleet.FrontRole, may: puts},
 	{key: buriedPrefix, roles: fleet.FrontRole, may: puts},
@@ -209,7 +210,7 @@ func (w Writer) mayEditGateway(c write) bool {
 	} else if json.Unmarshal(c.value, &is) != nil || is.Name != c.name || is.Peer == was.Peer && !remembered && is.Life.Precedes(was.Life) {
 		return false
 	}
-	if w.Roles.HasAny(fleet.GatewayRole) && w.has(is.Addr) && (remembered || w.has(was.Addr)) {
+	if w.Roles.HasAny(fleet.GatewayRole) && w.has(is.Addr) && (remembered || w.has(was.Addr)) && is.Incarnation != fleet.NeverBooted {
 		return true
 	}
 	was.Returning, was.Bypassed, was.OnlyBypassed = is.Returning, is.Bypassed, is.OnlyBypassed
@@ -217,6 +218,13 @@ func (w Writer) mayEditGateway(c write) bool {
 		was.Life, was.Unheard = is.Life, is.Unheard
 	}
 	return known && is == was
+}
+
+// isFounder reports whether "relay init" has named w, and it has yet to join. Its disk may have the revocations of a store that was lost.
+func (w Writer) isFounder() bool {
+	return slices.ContainsFunc(w.members(gatewaysPrefix).Gateways, func(g fleet.Gateway) bool {
+		return g.Incarnation == fleet.NeverBooted && w.has(g.Addr) && w.get(gatewaysPrefix+g.Name) != nil
+	})
 }
 
 func (w Writer) mayEditFront(c write) bool {

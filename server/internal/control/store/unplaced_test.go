@@ -17,7 +17,14 @@ func TestAMemberOnNoKnownHostCountsAsOnEachThatIsDrained(t *testing.T) {
 	var voters store.Voters
 	awaitSpare := func(want bool) {
 		e.eventually(func() (err error) {
-			if voters, err = e.ListVoters(e.ctx); err == nil && (len(voters) != 3 || !voters.MayBeAt(one...) || voters.CanSpare(one) != want) {
+			voters, err = e.ListVoters(e.ctx)
+			if voters.CanSpare(one) {
+				t.Errorf("each has a port of its own, so one host may have two of %+v", voters)
+			}
+			for i := range voters { // as if each had a host of its own
+				voters[i].PeerPort = "2380"
+			}
+			if err == nil && (len(voters) != 3 || !voters.MayBeAt(one...) || voters.CanSpare(one) != want) {
 				return fmt.Errorf("the members are %+v", voters)
 			}
 			return err
@@ -36,5 +43,15 @@ func TestAMemberOnNoKnownHostThatIsDownStopsNoOtherHostsDrain(t *testing.T) {
 	voters := store.Voters{{Addrs: at("10.0.2.1"), Healthy: true}, {Addrs: at("10.0.2.2"), Healthy: true}, {}}
 	if !voters.CanSpare(at("10.0.0.1"), at("10.0.0.2")) || voters.CanSpare(at("10.0.2.1")) {
 		t.Error("only the two that are up are needed")
+	}
+}
+
+func TestAHostWithOneKnownMemberMayHaveAnother(t *testing.T) {
+	host := []netip.Addr{netip.MustParseAddr("10.0.0.1")}
+	for port, spare := range map[string]bool{"2380": true, "2480": false} {
+		voters := store.Voters{{Addrs: host, PeerPort: "2380", Healthy: true}, {PeerPort: "2380", Healthy: true}, {PeerPort: port, Healthy: true}}
+		if voters.CanSpare(host) != spare {
+			t.Errorf("with the third at port %s, it should be %t", port, spare)
+		}
 	}
 }

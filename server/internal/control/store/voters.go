@@ -16,6 +16,10 @@ type Voter struct {
 	Addrs   []netip.Addr // of its host; none if its name is unknown here, and it answers at no endpoint
 	Healthy bool         // it has just served a read, so it is in a majority and has caught up; or, if it has no Addrs, it is linked to one that has
 	Joining bool         // it has no vote yet
+
+	Endpoints []string // the hosts and ports at which it says that it serves
+	PeerPort  string   // no other member on its host has that
+	id        uint64
 }
 
 // Voters is all of them.
@@ -23,7 +27,10 @@ type Voters []Voter
 
 // Voters asks every member. One that is on a known host, and not among this connection's endpoints, counts as unhealthy.
 func (c *connection) Voters(ctx context.Context) (Voters, error) {
-	return c.voters(ctx, c.healthyMembers, c.linkedMembers)
+	return c.voters(ctx, c.healthyMembers, func(ctx context.Context) []uint64 {
+		linked, _ := c.linkedMembers(ctx) // or none is known to be up
+		return linked
+	})
 }
 
 // Endpoints returns how many members it was told of.
@@ -54,9 +61,28 @@ func (c *connection) voters(ctx context.Context, healthyMembers, linkedMembers f
 			addrs = hostsOf(ctx, c.members[i].Endpoints(), c.ownAddrs(ctx))
 		}
 		up := slices.Contains(healthy, m.ID) || len(addrs) == 0 && slices.Contains(linked(), m.ID)
-		voters = append(voters, Voter{addrs, up && !m.IsLearner, m.IsLearner})
+		v := Voter{Addrs: addrs, Healthy: up && !m.IsLearner, Joining: m.IsLearner, Endpoints: hostPortsOf(m.ClientURLs), id: m.ID}
+		for _, peer := range hostPortsOf(m.PeerURLs) {
+			_, v.PeerPort, _ = net.SplitHostPort(peer)
+		}
+		voters = append(voters, v)
 	}
 	return voters, nil
+}
+
+func hostPortsOf(urls []string) (all []string) {
+	for _, text := range urls {
+		if u, err := url.Parse(text); err == nil {
+			all = append(all, u.Host)
+		}
+	}
+	return all
+}
+
+// IsLinked reports whether a member that answers has a link to v, or is v. A link outlasts a host's power by a few seconds.
+func (c *connection) IsLinked(ctx context.Context, v Voter) (bool, error) {
+	linked, err := c.linkedMembers(ctx)
+	return slices.Contains(linked, v.id), err
 }
 
 // ZonesPrefix and an address make the key of a member's zone. It is outside the fleet's records, so it outlasts their loss.
@@ -136,6 +162,11 @@ func (m Voter) on(host []netip.Addr) bool {
 	return slices.ContainsFunc(host, func(a netip.Addr) bool { return slices.Contains(m.Addrs, a) })
 }
 
+// IsAt reports whether a host and port may be one of m's.
+func (m Voter) IsAt(ctx context.Context, hostPort string) bool {
+	return slices.Contains(m.Endpoints, hostPort) || m.on(hostsOf(ctx, []string{"https://" + hostPort}, nil))
+}
+
 // Hosts returns the addresses of its members, and those by which this connection reaches them.
 func (c *connection) Hosts(ctx context.Context) (addrs []netip.Addr, _ error) {
 	voters, err := c.ListVoters(ctx)
@@ -163,25 +194,28 @@ func (v Voters) MayBeAt(host ...netip.Addr) bool {
 }
 
 // CanSpare reports whether a majority is healthy without some hosts, each given by its addresses.
-// One that has no known member is taken to have a member whose host is unknown.
+// Each is taken to have as many as it could of the members whose hosts are unknown, which is one for each port.
 func (v Voters) CanSpare(hosts ...[]netip.Addr) bool {
-	var votes, placed, unplaced int
+	votes, left, unplaced := 0, 0, map[string]int{}
 	for _, m := range v {
 		if !m.Joining {
 			votes++
 		}
 		if m.Healthy && len(m.Addrs) == 0 {
-			unplaced++
+			unplaced[m.PeerPort]++
 		} else if m.Healthy && !slices.ContainsFunc(hosts, m.on) {
-			placed++
+			left++
 		}
 	}
-	for _, host := range hosts {
-		if _, found := v.At(host...); !found {
-			unplaced--
+	for port, count := range unplaced {
+		for _, host := range hosts {
+			if !slices.ContainsFunc(v, func(m Voter) bool { return m.on(host) && m.PeerPort == port }) {
+				count--
+			}
 		}
+		left += max(count, 0)
 	}
-	return placed+max(unplaced, 0) > votes/2
+	return left > votes/2
 }
 
 // Doubt is a sentence for the end of a refusal, if that may be only for lack of knowing where the members are.

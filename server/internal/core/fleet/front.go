@@ -3,6 +3,8 @@ package fleet
 import (
 	"net/netip"
 	"slices"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A Front is a node that steers packets.
@@ -51,7 +53,26 @@ func (m Members) FrontNamed(name string) (Front, bool) {
 // Nobody can tell a host that is off from one that is cut off, so it may still be claiming the VIPs.
 func (m Members) HasStrayFront() bool {
 	return slices.ContainsFunc(m.FormerFronts, func(former Front) bool {
-		replaced := slices.ContainsFunc(m.Fronts, func(f Front) bool { return f.Addr == former.Addr })
-		return former.Mode != Drained && !replaced && former.KeySerial == m.LastRemovedAt(former.Addr)
+		return former.Mode != Drained && m.HasRemovedFront(former.Addr) && former.KeySerial == m.LastRemovedAt(former.Addr)
 	})
+}
+
+// FrontAt returns the front with that address.
+func (m Members) FrontAt(addr netip.Addr) (Front, bool) {
+	if i := slices.IndexFunc(m.Fronts, func(f Front) bool { return f.Addr == addr }); i >= 0 {
+		return m.Fronts[i], true
+	}
+	return Front{}, false
+}
+
+// HasRemovedFront reports whether a front was removed from addr, and none has come in its place.
+func (m Members) HasRemovedFront(addr netip.Addr) bool {
+	_, replaced := m.FrontAt(addr)
+	return !replaced && m.LastRemovedAt(addr) > 0
+}
+
+// HasRemovedGateway is the same for a gateway.
+func (m Members) HasRemovedGateway(addr netip.Addr) bool {
+	_, replaced := m.At(addr)
+	return !replaced && (m.WasRemoved(addr) || slices.ContainsFunc(m.Gone, func(p steering.Peer) bool { return p.Addr == addr }))
 }

@@ -63,9 +63,7 @@ type Revocations []Revocation
 func (all Revocations) With(more ...Revocation) Revocations {
 	copied := false
 	for _, r := range more {
-		i, found := slices.BinarySearchFunc(all, r, func(a, b Revocation) int {
-			return cmp.Or(strings.Compare(a.Holder, b.Holder), cmp.Compare(a.Roles, b.Roles))
-		})
+		i, found := all.find(r)
 		if found && all[i].At >= r.At {
 			continue
 		} else if !copied {
@@ -78,4 +76,29 @@ func (all Revocations) With(more ...Revocation) Revocations {
 		}
 	}
 	return all
+}
+
+// Latest returns the last revocation of a holder, with the roles of any others of that date. It has none if there is none.
+func (all Revocations) Latest(holder string) Revocation {
+	latest := Revocation{Holder: holder}
+	for _, r := range all {
+		if r.Holder == holder && r.At > latest.At {
+			latest = r
+		} else if r.Holder == holder && r.At == latest.At {
+			latest.Roles |= r.Roles
+		}
+	}
+	return latest
+}
+
+// Covers reports whether they have r, or a later one in its place.
+func (all Revocations) Covers(r Revocation) bool {
+	i, found := all.find(r)
+	return found && all[i].At >= r.At
+}
+
+func (all Revocations) find(r Revocation) (int, bool) {
+	return slices.BinarySearchFunc(all, r, func(a, b Revocation) int {
+		return cmp.Or(strings.Compare(a.Holder, b.Holder), cmp.Compare(a.Roles, b.Roles))
+	})
 }

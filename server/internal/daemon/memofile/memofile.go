@@ -8,8 +8,10 @@ import (
 	"errors"
 	"hash/crc32"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/durable"
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 )
 
 const (
@@ -43,9 +46,14 @@ func At(path string, log *slog.Logger) *File {
 }
 
 // LastBoot returns what an earlier boot knew of this fleet, unless the daemon has a memory of this boot.
+// If "relay init" has since made a new fleet for its VIPs, the same certificates may open that, and so only the revocations are left.
 func (f *File) LastBoot(pinned store.Memory) (m store.Memory, found bool) {
 	if pinned.Generation == "" {
 		m = f.read()
+	}
+	sameVIP := func(vip netip.Addr) bool { return slices.Contains(pinned.Layout.VIPs, vip) }
+	if m.Layout.HashKey != pinned.Layout.HashKey && slices.ContainsFunc(m.Layout.VIPs, sameVIP) {
+		return store.Memory{Members: fleet.Members{Revoked: m.Members.Revoked}}, len(m.Members.Revoked) > 0
 	}
 	return m, m.Generation != "" && m.Layout.HashKey == pinned.Layout.HashKey && m.Members.Versions.Check() == nil
 }

@@ -3,10 +3,12 @@ package memofile_test
 import (
 	"bytes"
 	"log/slog"
+	"net/netip"
 	"os"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/daemon/memofile"
 )
 
@@ -29,5 +31,22 @@ func TestAMemoryIsRecalledOnlyIfItIsWholeAndOfThisFleet(t *testing.T) {
 		t.Fatal(err)
 	} else if _, found := f.LastBoot(booted); found {
 		t.Error("it was recalled with a flipped bit")
+	}
+}
+
+func TestOnlyRevocationsAreRecalledInANewFleetWithTheSameVIP(t *testing.T) {
+	f := memofile.At(t.TempDir()+"/memo.json", slog.New(slog.DiscardHandler))
+	var last, booted store.Memory
+	last.Generation, last.Layout.VIPs = "first", []netip.Addr{netip.MustParseAddr("192.0.2.1")}
+	last.Members = fleet.Members{Balancing: true, Revoked: fleet.Revocations{{Holder: "alice"}}}
+	f.Save(last)
+	f.Flush(t.Context())
+	booted.Layout.HashKey[0], booted.Layout.VIPs = 1, last.Layout.VIPs
+	if m, found := f.LastBoot(booted); !found || len(m.Members.Revoked) != 1 || m.Members.Balancing || m.Generation != "" {
+		t.Errorf("it recalled %+v", m)
+	}
+	booted.Layout.VIPs = []netip.Addr{netip.MustParseAddr("192.0.2.2")}
+	if _, found := f.LastBoot(booted); found {
+		t.Error("it would revoke another fleet's alice")
 	}
 }

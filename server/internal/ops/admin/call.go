@@ -108,3 +108,14 @@ func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
+
+// knock gives a host's kernel a second to accept a connection.
+func (c *Client) knock(ctx context.Context, addr string) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	conn, err := c.dialTCP(ctx, addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err
+}

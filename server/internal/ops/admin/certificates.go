@@ -20,9 +20,11 @@ type shown struct {
 }
 
 // certificatesInUse asks every front, every member of the store, and every gateway that is not dead.
-func (c *Client) certificatesInUse(ctx context.Context, m fleet.Members) (all []shown) {
-	ctx, cancel := context.WithTimeout(ctx, askBuildTimeout)
-	defer cancel()
+func (c *Client) certificatesInUse(ctx context.Context, m fleet.Members) []shown {
+	return c.askToShow(ctx, c.certificateHolders(ctx, m))
+}
+
+func (c *Client) certificateHolders(ctx context.Context, m fleet.Members) (all []shown) {
 	for _, g := range m.Gateways {
 		if g.Life != fleet.Dead {
 			all = append(all, shown{who: g.Name, addr: netip.AddrPortFrom(g.Addr, wire.Port).String(), role: fleet.GatewayRole})
@@ -31,9 +33,25 @@ func (c *Client) certificatesInUse(ctx context.Context, m fleet.Members) (all []
 	for _, f := range m.Fronts {
 		all = append(all, shown{who: f.Name, addr: netip.AddrPortFrom(f.Addr, wire.FrontPort).String(), role: fleet.FrontRole})
 	}
-	for _, addr := range c.store.HostPorts() {
+	members := c.store.HostPorts()
+	voters, err := c.listVoters(ctx)
+	if err != nil {
+		all = append(all, shown{who: "a member of the store that --store may lack", role: fleet.StoreRole})
+	}
+	for _, v := range voters { // one whose name is unknown here can be reached only by way of --store
+		if len(v.Addrs) > 0 && len(v.Endpoints) > 0 && !slices.ContainsFunc(members, func(addr string) bool { return v.IsAt(ctx, addr) }) {
+			members = append(members, v.Endpoints[0])
+		}
+	}
+	for _, addr := range members {
 		all = append(all, shown{who: "the store at " + addr, addr: addr, role: fleet.StoreRole})
 	}
+	return all
+}
+
+func (c *Client) askToShow(ctx context.Context, all []shown) []shown {
+	ctx, cancel := context.WithTimeout(ctx, askBuildTimeout)
+	defer cancel()
 	_ = each(all, len(all)+1, func(i int, s shown) error { all[i].cert = c.certificateAt(ctx, s.addr); return nil })
 	return all
 }
@@ -53,9 +71,12 @@ func (c *Client) certificateAt(ctx context.Context, addr string) *x509.Certifica
 
 // playedWith returns the roles that are being played at other addresses with a certificate that is also for host.
 func (c *Client) playedWith(ctx context.Context, m fleet.Members, host netip.Addr) (roles fleet.Roles) {
-	for _, s := range c.certificatesInUse(ctx, m) {
+	elsewhere := slices.DeleteFunc(c.certificateHolders(ctx, m), func(s shown) bool {
 		at, _ := netip.ParseAddrPort(s.addr) // a member may have a name
-		if s.cert != nil && at.Addr() != host && slices.Contains(pki.Holders(s.cert), host.String()) {
+		return at.Addr() == host
+	})
+	for _, s := range c.askToShow(ctx, elsewhere) {
+		if s.cert != nil && slices.Contains(pki.Holders(s.cert), host.String()) {
 			roles |= s.role
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/failover"
@@ -69,11 +68,6 @@ func (c *Client) askAbsent(ctx context.Context, m fleet.Members, e failover.Evid
 
 // kernelAnswers needs no agent there, for a host that refuses a connection is on.
 func (c *Client) kernelAnswers(ctx context.Context, host netip.Addr) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	conn, err := c.dialTCP(ctx, netip.AddrPortFrom(host, wire.Port).String())
-	if err == nil {
-		conn.Close()
-	}
+	err := c.knock(ctx, netip.AddrPortFrom(host, wire.Port).String())
 	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
 }

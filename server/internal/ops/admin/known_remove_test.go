@@ -12,7 +12,7 @@ func TestAGatewayThatInitNamedByMistakeCanBeRemoved(t *testing.T) {
 	bug := testkit.KnownBug(t, "O25")
 	g := fleet.Gateway{Name: "typo", Mode: fleet.Serving, Life: fleet.Alive}
 	g.Incarnation = fleet.NeverBooted
-	if err := new(Client).stepToRemoval(t.Context(), g); errors.As(err, new(refusal)) {
+	if err := new(Client).stepToRemoval(t.Context(), g, nil); errors.As(err, new(refusal)) {
 		bug.Errorf("it is refused for good: %v", err)
 	}
 }

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -31,23 +33,23 @@ func (c *Client) RemoveGateway(ctx context.Context, name string) (kept fleet.Rol
 	if err != nil {
 		return 0, err
 	}
-	return c.remove(ctx, name, g.Addr, fleet.GatewayRole, func(ctx context.Context) error {
+	return c.remove(ctx, name, g.Addr, fleet.GatewayRole, func(ctx context.Context, revoked revocations) error {
 		m, err := c.Members(ctx)
 		if now, known := m.Named(name); err != nil || !known && m.IsDead(g.Peer) {
 			return err // or nil, for an earlier try did land
 		} else if known {
-			return c.stepToRemoval(ctx, now)
+			return c.stepToRemoval(ctx, now, revoked)
 		}
 		return store.ErrRestoring
 	})
 }
 
-func (c *Client) stepToRemoval(ctx context.Context, g fleet.Gateway) error {
+func (c *Client) stepToRemoval(ctx context.Context, g fleet.Gateway, revoked revocations) error {
 	switch {
 	case g.Incarnation == fleet.NeverBooted:
 		return refusal{fmt.Errorf("it has never booted, and nobody else may take its first buckets; start an agent at %v, and drain it", g.Addr)}
 	case g.Life == fleet.Dead:
-		return c.store.RemoveGateway(ctx, g)
+		return c.store.RemoveGateway(ctx, g, revoked()...)
 	case g.Life == fleet.Dying:
 		return errLeaseMayLast
 	}
@@ -67,7 +69,7 @@ func (c *Client) stepToRemoval(ctx context.Context, g fleet.Gateway) error {
 
 // RemoveFront is RemoveGateway for a front, which must carry no packets.
 func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) (kept fleet.Roles, err error) {
-	return c.remove(ctx, f.Name, f.Addr, fleet.FrontRole, func(ctx context.Context) error {
+	return c.remove(ctx, f.Name, f.Addr, fleet.FrontRole, func(ctx context.Context, revoked revocations) error {
 		if _, err := c.AskFront(ctx, f); err == nil {
 			return refusal{fmt.Errorf("its daemon is running, and would join again; run 'relay drain %s', and then stop that", f.Name)}
 		}
@@ -87,25 +89,79 @@ func (c *Client) RemoveFront(ctx context.Context, f fleet.Front) (kept fleet.Rol
 				return errors.Join(errMayCarry, err)
 			}
 		}
-		return all.Remove(ctx, f.Name)
+		return all.Remove(ctx, f.Name, revoked()...)
 	})
 }
 
+// revocations returns what goes in one write with a removal, so that the host cannot join again though the command gets no further.
+type revocations func() []fleet.Revocation
+
 // remove tries until it succeeds or is refused, since what has just been turned off takes a while to be missed.
-func (c *Client) remove(ctx context.Context, name string, host netip.Addr, role fleet.Roles, try func(context.Context) error) (kept fleet.Roles, _ error) {
-	if err := insist(ctx, removalPatience, try); err != nil {
+func (c *Client) remove(ctx context.Context, name string, host netip.Addr, role fleet.Roles, try func(context.Context, revocations) error) (kept fleet.Roles, _ error) {
+	m, err := c.Members(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var shared fleet.Roles
+	var issued int64
+	var asking sync.WaitGroup // meanwhile, since each may wait for a host that is off
+	asking.Go(func() { shared = c.playedWith(ctx, m, host) })
+	asking.Go(func() { issued = c.store.LastIssued(ctx, host.String()) })
+	revoked := func() []fleet.Revocation {
+		if asking.Wait(); shared.HasAny(role) {
+			return nil
+		}
+		return []fleet.Revocation{revocation(host.String(), role, issued)}
+	}
+	if err := insist(ctx, removalPatience, func(ctx context.Context) error { return try(ctx, revoked) }); err != nil {
 		return 0, fmt.Errorf("%s cannot be removed: %w", name, err)
 	}
+	return c.finishRemoval(ctx, name, host, role)
+}
+
+// ErrNeverThere says that the fleet remembers no such node.
+var ErrNeverThere = errors.New("no such node has been removed")
+
+// FinishRemoval does what a removal that was cut short may have left, for a node that had one of those roles. It returns that role.
+func (c *Client) FinishRemoval(ctx context.Context, name string, roles fleet.Roles) (role, kept fleet.Roles, _ error) {
+	m, err := c.Members(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	var host netip.Addr
+	if i := slices.IndexFunc(m.Removed, func(g fleet.Gateway) bool { return g.Name == name }); i >= 0 && roles.HasAny(fleet.GatewayRole) {
+		host, role = m.Removed[i].Addr, fleet.GatewayRole
+	} else if role = fleet.FrontRole; roles.HasAny(role) {
+		host, err = c.store.LastAddrOfFront(ctx, name)
+	}
+	if !host.IsValid() {
+		return 0, 0, cmp.Or(err, ErrNeverThere)
+	}
+	kept, err = c.finishRemoval(ctx, name, host, role)
+	return role, kept, err
+}
+
+// finishRemoval gives the host's other roles the date of the removal, so it may be run again after the host has had a new certificate.
+func (c *Client) finishRemoval(ctx context.Context, name string, host netip.Addr, role fleet.Roles) (kept fleet.Roles, _ error) {
 	m, err := c.Members(ctx)
 	if err == nil {
 		if !m.HasNodeAt(host) {
 			c.dropOrder(ctx, host)
 		}
-		kept = c.rolesLeft(ctx, m, host, role)
-		err = c.revoke(ctx, host.String(), fleet.AllRoles&^kept)
+		kept, err = c.rolesLeft(ctx, m, host, role)
+	}
+	if err == nil {
+		r := m.Revoked.Latest(host.String())
+		if r.Roles == 0 {
+			r = revocation(r.Holder, 0, c.store.LastIssued(ctx, r.Holder))
+		}
+		if lost := fleet.AllRoles &^ kept; lost&^r.Roles != 0 {
+			err = c.revoke(ctx, fleet.Revocation{Holder: r.Holder, Roles: lost, At: r.At})
+		}
+		outlast(r)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%s is removed, but its certificate still works: %w; run 'relay certs revoke %v'", name, err, host)
+		return 0, fmt.Errorf("%s is removed, but its certificate may still have other roles, and the key has not changed: %w; run this again", name, err)
 	}
 	if kept.HasAny(fleet.GatewayRole | fleet.FrontRole) {
 		return kept, nil // it would only read the new key

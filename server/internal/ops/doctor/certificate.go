@@ -37,7 +37,7 @@ func (e *exam) checkCertificate() (f Finding) {
 	}
 	expiry := cert.NotAfter
 	if authority := e.id.AuthorityExpiry(); !authority.IsZero() && authority.Before(expiry) {
-		expiry, reissue = authority, "change the fleet's authority, as docs/design/threat-model.md says"
+		expiry, reissue = authority, "renew the intermediate in cert.pem, if that is what expires, or else change the fleet's authority, as docs/design/threat-model.md says"
 	}
 	if expiry.Sub(now) < renewWithin {
 		return warn("it is good only until "+date(expiry), reissue)

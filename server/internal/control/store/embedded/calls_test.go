@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -293,5 +294,18 @@ func TestALeaseServesOnlyTheCertificateThatTookIt(t *testing.T) {
 	}
 	if owner.revoke(fleet.GatewayRole); renews(owner) {
 		t.Error("the role that was left kept up a sign of the one that was revoked")
+	}
+}
+
+func TestAGatewayMayBringRevocationsOnlyToAFleetThatItIsFounding(t *testing.T) {
+	d := openDoorway(t)
+	v, revocation := d.visitor(fleet.GatewayRole), put(members+"revoked/alice@1@000000000001", "{}")
+	joined := gatewayRecord(v.addr, fleet.Alive)
+	named := strings.Replace(joined, `"Incarnation":7`, fmt.Sprint(`"Incarnation":`, fleet.NeverBooted), 1)
+	d.set(members+"gateways/gw", named)
+	succeed(t, v.send(revocation))
+	succeed(t, v.send(put(members+"gateways/gw", joined)))
+	if v.send(put(members+"gateways/gw", named)) == nil || v.send(revocation) == nil {
+		t.Error("it could revoke after it had joined")
 	}
 }

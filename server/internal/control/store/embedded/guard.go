@@ -33,6 +33,7 @@ type guard struct {
 	callers  sync.Map // a socket's name to its *x509.Certificate
 	backend  atomic.Pointer[backend]
 	refusals rate.Sometimes
+	issued   issueDates
 	watches  atomic.Int64 // see gather.go
 
 	heeding sync.Mutex
@@ -59,6 +60,7 @@ var local = []string{pb.Maintenance_Defragment_FullMethodName, pb.Maintenance_Ha
 func (g *guard) dial(addr string, cert *x509.Certificate) (etcd net.Conn, forget func(), err error) {
 	own := &net.UnixAddr{Net: "unix", Name: "@relay-door-" + rand.Text()}
 	g.callers.Store(own.Name, cert)
+	g.issued.note(cert)
 	etcd, err = net.DialUnix("unix", own, &net.UnixAddr{Net: "unix", Name: addr})
 	return etcd, func() { g.callers.Delete(own.Name) }, err
 }

@@ -1,0 +1,57 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater/relay/server/internal/control/store"
+	"github.com/tidewater/relay/server/internal/core/fleet"
+)
+
+func TestARemovedHostThatReachesAnEmptyStoreFirstIsPutOutAgain(t *testing.T) {
+	e, _, gw2 := startFleet(t)
+	front := fleet.Front{Name: "gw2", Addr: gw2.Gateway.Addr, Mode: fleet.Drained, KeySerial: 5}
+	e.check(e.AddFront(e.ctx, front))
+	stale := e.memory()
+	removed := e.memory()
+	removed.Members.Gateways, removed.Members.Fronts = removed.Members.Gateways[:1], nil
+	removed.Members.Removed, removed.Members.FormerFronts = []fleet.Gateway{gw2.Gateway}, []fleet.Front{front}
+	removed.Members.Revoked = fleet.Revocations{{Holder: front.Addr.String(), Roles: fleet.AllRoles, At: 1}}
+
+	// join is a host at that address, with what it remembers.
+	join := func(m store.Memory, incarnation uint64) {
+		_, err := e.Remind(e.ctx, m, noEpoch)
+		e.check(err)
+		a := joinRequest(2, incarnation)
+		a.Remembered = &store.Records{Mode: fleet.Drained}
+		a.Remembered.Holdings.Owner = a.Self
+		e.join(a)
+		front.KeySerial++
+		e.check(e.RestoreFront(e.ctx, front))
+		_, err = e.Remind(e.ctx, removed, noEpoch)
+		e.check(err)
+	}
+	e.wipe()
+	join(stale, 7)
+	if m := e.members(); m.HasNodeAt(front.Addr) || !slices.Equal(m.Revoked, removed.Members.Revoked) {
+		t.Errorf("the fleet is %+v", m)
+	}
+
+	later := stale
+	later.Members.Revoked = removed.Members.Revoked
+	e.wipe()
+	join(later, 8)
+	if m := e.members(); len(m.Fronts) != 1 || len(m.Gateways) != 2 {
+		t.Errorf("a later host at that address was put out: %+v", m)
+	}
+}
+
+func TestRevocationsOutlastASecondInit(t *testing.T) {
+	e := startEtcd(t)
+	e.check(e.init(layout, 1))
+	revoked := fleet.Revocations{{Holder: "alice", Roles: fleet.OperatorRole, At: 1}}
+	e.check(e.RemindAfterBoot(e.ctx, store.Memory{Members: fleet.Members{Revoked: revoked}}, fleet.Members{}, func() { t.Error("its disk is not old") }))
+	if got := e.members().Revoked; !slices.Equal(got, revoked) {
+		t.Errorf("the store has %v", got)
+	}
+}
