@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -124,12 +125,15 @@ Give it a new certificate and run 'relay rekey', or else power it off and run 'r
 
 func defaultRoles(dir string, addrs []netip.Addr) (fleet.Roles, error) {
 	was, err := pki.ReadCertificate(dir)
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	if errors.Is(err, fs.ErrNotExist) {
+		was = new(x509.Certificate)
+	} else if err != nil {
 		return 0, fmt.Errorf("cannot tell which roles to renew, so give --role: %w", err)
-	case err == nil && pki.RolesIn(was) != 0:
+	}
+	switch {
+	case pki.RolesIn(was) != 0:
 		return pki.RolesIn(was), nil
-	case len(addrs) == 0 && (err != nil || len(was.IPAddresses) == 0):
+	case len(addrs) == 0 && len(was.IPAddresses) == 0:
 		return fleet.OperatorRole, nil
 	}
 	return fleet.AllRoles &^ fleet.OperatorRole, nil
