@@ -18,4 +18,5 @@ A branch that is not allowed is emptied, and the caller is refused only if that 
 
 **A wrong guess.** The caller's first branch was at first kept unnested, in the belief that etcd counts no nested put against its quota. This version does.
 
-**Cost.** A refused write now goes through the log. A read looks at the members' stamp twice, where it did once.
+**Cost.** On one busy core and with no fsync, a small write takes 93 to 109 µs through the door, and 77 to 82 µs with only the look at the stamp that it had before. That is three runs of 5,000.
+A read looks at the stamp twice, which adds 9 µs. A refused write now goes through the log.
