@@ -98,18 +98,19 @@ func (s *socket) lookAtBacklog() {
 	}
 }
 
-// noteDelivery takes what the client has acknowledged since the last look off the backlog.
+// noteDelivery takes what the client has acknowledged since the last look off the backlog. Its last byte stays until the socket is
+// writable. A full socket still takes bytes into its last segment, so a writer that was let in sooner would fill it without end.
 func (s *socket) noteDelivery() {
 	if s.spilled == 0 {
 		return
 	}
 	before := s.queued
 	s.queued = s.kernelQueue()
-	left := min(s.spilled-max(before-s.queued, 0), s.queued)
-	if left <= 0 || poll.Writable(s.fd) {
+	left := max(min(s.spilled-max(before-s.queued, 0), s.queued), 1)
+	if poll.Writable(s.fd) {
 		left = 0
 	}
-	if left < s.spilled {
+	if left < s.spilled || s.queued < before {
 		// Nothing wakes the library until the end, so it asks when that was.
 		s.noteFlushed(int(s.spilled-left), time.Duration(s.tcpInfo().Last_data_sent)*time.Millisecond)
 		s.spilled = left

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay"
+	"github.com/tidewater/relay/internal/poll"
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/relaytest"
@@ -156,6 +157,34 @@ func TestABacklogInTheKernelIsStillBackPressure(t *testing.T) {
 	expect(t, s.client, sent)
 	<-woken
 	eventually(t, "the backlog to end", func() bool { return moved.Backlog() == 0 })
+}
+
+// A full socket takes more into its last segment. So each time that a writer was let in, the socket would grow by up to one.
+func TestABacklogLastsUntilItsSocketIsWritable(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, relay.ListenConfig{}).narrow(t)
+	control(t, s.server, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 208<<10) })
+	s.server.Park(func() {})
+	message, written := make([]byte, 1<<10), 0
+	look := func() (backlog, queued int, writable bool) {
+		backlog = s.server.Backlog()
+		control(t, s.server, func(fd int) (err error) {
+			queued, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+			writable = poll.Writable(fd)
+			return err
+		})
+		return backlog, queued, writable
+	}
+	for ; s.server.Backlog() == 0; written += len(message) {
+		check(t, write(s.server, message))
+	}
+	for ; written > 0; written -= len(message) {
+		if backlog, queued, writable := look(); backlog == 0 && !writable {
+			t.Fatalf("there is no backlog, though the socket holds %d bytes and is not writable", queued)
+		}
+		expect(t, s.client, message)
+	}
+	eventually(t, "the backlog to end", func() bool { return s.server.Backlog() == 0 })
 }
 
 func TestABacklogLeavesAutotuningOn(t *testing.T) {
