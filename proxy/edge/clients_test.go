@@ -76,6 +76,23 @@ func TestOnlyTheAuthoritiesUnrevokedClientsAreServed(t *testing.T) {
 	})
 }
 
+func TestAClientThatShowsNoChainIsRefusedForAnyAuthorityAboveIt(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version uint16) {
+		w, root := newWorld(t, kind{}), testcert.NewAuthority(t, "root")
+		lost, renewed := root.Beneath("region"), root.Beneath("region")
+		old, young := lost.Beneath("old factory"), renewed.Beneath("new factory")
+		w.demand(testcert.File(t, slices.Concat(old.PEM(), young.PEM(), lost.PEM(), renewed.PEM(), root.PEM())), testcert.File(t, root.Revoke(lost.Certificate)))
+		w.start().echoes()
+		for want, factory := range map[bool]testcert.Authority{false: old, true: young} {
+			cert := factory.Issue("device")
+			cert.Certificate = cert.Certificate[:1]
+			if served, _ := w.serves(w.here, w.device(version, cert)); served != want {
+				t.Errorf("for a device of the %s, served is %v", factory.Leaf.Subject.CommonName, served)
+			}
+		}
+	})
+}
+
 func TestAChangedFileBindsResumedSessionsOnEveryGateway(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version uint16) {
 		w, root, dropped := newWorld(t, kind{}), testcert.NewAuthority(t, "root"), testcert.NewAuthority(t, "dropped")

@@ -64,7 +64,7 @@ func (p *pair) tryBackends(r *rule) error {
 		case err == nil:
 			p.greeting = nil
 			p.setIdleFor(0)
-			p.attach(leg, attempt.Member)
+			p.attach(leg, attempt.Member, r.Match)
 			return nil
 		case errors.Is(err, relay.ErrMoving) || errors.Is(err, net.ErrClosed):
 			attempt.Release()

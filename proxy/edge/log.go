@@ -45,7 +45,7 @@ func (p *pair) ending() string {
 		return "both-failed"
 	case p.client.failed:
 		return "client-failed"
-	case p.leg.failed:
+	case p.leg.failed, marks&wasFailedByBackend != 0:
 		return "backend-failed"
 	}
 	return "closed"

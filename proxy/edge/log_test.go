@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -106,4 +107,21 @@ func TestAPassedNameTravelsAndAnUncountedPastIsAdmitted(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALineSaysThatABackendFailedARequest(t *testing.T) {
+	s := newSite(t, kind{})
+	lines := s.logs()
+	for i, fail := range []func(peer){peer.reset, func(backend peer) { s.say(backend, "HTTP/1.0 200 OK|Transfer-Encoding: chunked||2|ok|0||") }} {
+		client := s.dial()
+		s.say(client, get("/"))
+		backend := s.accept()
+		s.hear(backend, get("/"))
+		fail(backend)
+		s.expectStatus(client, http.StatusBadGateway)
+		check(t, client.Close())
+		if e := lines(i + 1)[i]; e.End != "backend-failed" {
+			t.Errorf("%+v", e)
+		}
+	}
 }

@@ -71,6 +71,7 @@ func socketOf(conn relay.Conn) socket { return layer.Base(conn).(socket) }
 type pair struct {
 	listener    *listener
 	backend     atomic.Pointer[pool.Member] // nil until it has a leg
+	chosenBy    atomic.Pointer[Match]       // the rule that chose that; nil for the listener's own backends
 	client, leg side
 	web         *web             // nil unless it speaks HTTP, and after an upgrade
 	greeting    *greeting        // nil unless it is reading its client's hello
@@ -110,11 +111,24 @@ func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {
 }
 
 // attach takes a leg that has been counted for its backend.
-func (p *pair) attach(leg relay.Conn, m *pool.Member) {
+func (p *pair) attach(leg relay.Conn, m *pool.Member, rule Match) {
+	if rule == (Match{}) {
+		p.chosenBy.Store(nil)
+	} else {
+		p.chosenBy.Store(new(rule))
+	}
 	p.backend.Store(m)
 	p.leg.take(leg)
 	p.leg.socket.ParkWithClient()
 	p.leg.socket.ResetOnClose(p.client.isCutShort())
+}
+
+// match names the rule that chose its backend.
+func (p *pair) match() (rule Match) {
+	if m := p.chosenBy.Load(); m != nil {
+		return *m
+	}
+	return rule
 }
 
 func (p *pair) Ready() error {

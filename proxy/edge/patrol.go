@@ -28,6 +28,7 @@ const (
 	wasRetired
 	wasStopped
 	wasUnserved
+	wasFailedByBackend // and has had a 502
 )
 
 func (ps *pairs) patrol(ctx context.Context) {

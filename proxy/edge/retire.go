@@ -37,22 +37,29 @@ func (r *route) entries() (all []pool.Entry) {
 func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) {
 	pace := rate.NewLimiter(entry.Retire, 1+int(entry.Retire/100)) // a timer is too coarse for each of thousands a second
 	for ctx.Err() == nil {
-		for _, p := range e.pairsOf(entry, routes) {
-			if !e.pairs.has(p) {
-				continue
-			} else if pace.Wait(ctx) != nil {
-				return
-			} else if e.pairs.has(p) {
-				p.listener.metrics.retired.Inc()
-				p.end(wasRetired)
+		if retired := retiredIn(routes, entry); len(retired) > 0 {
+			// A pair that reads HTTP may go to another backend while it waits for its turn.
+			isDue := func(p *pair) bool { return retired.has(p) && e.pairs.has(p) }
+			for _, p := range e.pairs.all() {
+				if !isDue(p) {
+					continue
+				} else if pace.Wait(ctx) != nil {
+					return
+				} else if isDue(p) {
+					p.listener.metrics.retired.Inc()
+					p.end(wasRetired)
+				}
 			}
 		}
 		sleep(ctx, retiredLook)
 	}
 }
 
-func (e *Edge) pairsOf(entry pool.Entry, routes []*route) []*pair {
-	retired := map[*route][]*pool.Backend{}
+// A retirement is the backends with pairs that each route retires by one entry.
+type retirement map[*route][]*pool.Backend
+
+func retiredIn(routes []*route, entry pool.Entry) retirement {
+	retired := retirement{}
 	for _, r := range routes {
 		for _, rule := range r.rules {
 			if backends := rule.pool.Retired(entry); len(backends) > 0 && slices.Contains(rule.Backends, entry) {
@@ -60,13 +67,17 @@ func (e *Edge) pairsOf(entry pool.Entry, routes []*route) []*pair {
 			}
 		}
 	}
-	if len(retired) == 0 {
-		return nil
+	return retired
+}
+
+// has spares a pair whose own rule still sends clients to its backend.
+func (retired retirement) has(p *pair) bool {
+	m, r := p.backend.Load(), p.listener.routeFor(p.client.conn)
+	if m == nil || !slices.Contains(retired[r], m.Backend) {
+		return false
 	}
-	return slices.DeleteFunc(e.pairs.all(), func(p *pair) bool {
-		m := p.backend.Load()
-		return m == nil || !slices.Contains(retired[p.listener.routeFor(p.client.conn)], m.Backend)
-	})
+	own := r.poolOf(p.match())
+	return own == nil || !own.Has(m.Backend)
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -26,13 +26,15 @@ type state struct {
 	// These follow the rest, where release 0.2.0 does not look, and are left out if all are zero.
 	idle          time.Duration
 	tally         string
-	passedThrough bool // by a listener that ends others' TLS
+	passedThrough bool  // by a listener that ends others' TLS
+	rule          Match // that chose the backend
 }
 
 // After the idle time come sections, each with its tag. A build passes over those that it does not know.
 const (
 	tagTally = iota + 1
 	tagPassedThrough
+	tagRule
 )
 
 func (p *pair) Save() ([]byte, error) {
@@ -44,7 +46,7 @@ func (p *pair) Save() ([]byte, error) {
 	}
 	if m := p.backend.Load(); m != nil {
 		p.noteDelivery()
-		s.backend, s.idle = m.Address(), p.idleFor()
+		s.backend, s.idle, s.rule = m.Address(), p.idleFor(), p.match()
 	}
 	if secure, ok := p.leg.conn.(*relaytls.Conn); ok {
 		s.legTLS = relaytls.StateVersion()
@@ -83,7 +85,7 @@ func (p *pair) restore(saved []byte) error {
 		}
 	}
 	p.setIdleFor(s.idle)
-	p.attach(leg, p.listener.edge.backends.Arrive(addrOf(leg))) // s.backend may be a name
+	p.attach(leg, p.listener.edge.backends.Arrive(addrOf(leg)), s.rule) // s.backend may be a name
 	return nil
 }
 
@@ -107,6 +109,14 @@ func (s state) encode() []byte {
 		sections.Uint(tagPassedThrough)
 		sections.Bytes(nil)
 	}
+	if s.rule != (Match{}) {
+		var rule layer.Encoder
+		for _, text := range []string{s.rule.SNI, s.rule.Host, s.rule.Path} {
+			rule.Bytes([]byte(text))
+		}
+		sections.Uint(tagRule)
+		sections.Bytes(rule)
+	}
 	if s.idle > 0 || sections != nil {
 		after.Uint(uint64(s.idle.Milliseconds()))
 	}
@@ -122,6 +132,9 @@ func (s *state) decodeSections(after []byte) {
 			s.tally = string(section)
 		case tagPassedThrough:
 			s.passedThrough = true
+		case tagRule:
+			rule := layer.NewDecoder(section)
+			s.rule = Match{string(rule.Bytes()), string(rule.Bytes()), string(rule.Bytes())}
 		}
 	}
 }

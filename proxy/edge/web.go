@@ -15,9 +15,8 @@ import (
 // It reads a request only when the last response is whole. What it reads and cannot pass on yet it puts back, and that moves with the socket.
 type web struct {
 	http1.Exchange
-	rule    Match // of the rule that chose its leg
-	reused  bool  // the leg has answered an earlier request, and has said nothing to this one
-	closing bool  // the client has been sent all that it will be
+	reused  bool // the leg has answered an earlier request, and has said nothing to this one
+	closing bool // the client has been sent all that it will be
 	wait    wait
 	former  string // the backend of the last leg that was dropped, for the access log
 
@@ -163,8 +162,8 @@ func (p *pair) passResponse(buffer, out []byte) (bool, error) {
 	case w.Stage == http1.Idle: // it has closed, or has answered what nobody asked
 		p.dropLeg()
 		return true, nil
-	case w.Stage == http1.Answered: // the same, while the request's body goes on
-		p.hangUp()
+	case w.Stage == http1.Answered: // the same, though it has accepted a body that goes on: a clean end would say that it had all of that
+		leg.ended, leg.failed = true, true
 		return true, nil
 	}
 	w.reused = w.reused && len(in) == 0
@@ -220,6 +219,9 @@ func (p *pair) endResponse() {
 // refuse answers in the backend's place. If the response has begun, all that it can do is to cut that short.
 func (p *pair) refuse(r http1.Refusal) {
 	httpErrors.WithLabelValues(p.listener.name, strconv.Itoa(r.Status)).Inc()
+	if r.Status == http.StatusBadGateway {
+		p.marks.Or(wasFailedByBackend)
+	}
 	if p.web.Stage >= http1.Answering {
 		p.leg.ended, p.leg.failed = true, true
 		return

@@ -18,15 +18,13 @@ func (p *pair) route(request *http1.Request) error {
 		return err
 	}
 	w := p.web
-	if m := p.backend.Load(); m != nil && w.rule == chosen.Match && chosen.pool.Keeps(m.Backend) {
+	if m := p.backend.Load(); m != nil && p.match() == chosen.Match && chosen.pool.Keeps(m.Backend) {
 		w.reused = true
 		return nil
 	}
 	p.dropLeg()
 	err = p.reach(func() *rule {
-		if chosen, _ = lookUp(); chosen != nil {
-			w.rule = chosen.Match
-		}
+		chosen, _ = lookUp()
 		return chosen
 	})
 	if w.reused = false; errors.Is(err, errSilence) || errors.Is(err, errNoBackend) {

@@ -11,9 +11,7 @@ import (
 
 func (w *web) encode(e layer.Encoder) layer.Encoder {
 	w.Encode(&e)
-	for _, text := range []string{w.rule.SNI, w.rule.Host, w.rule.Path, w.former} {
-		e.Bytes([]byte(text))
-	}
+	e.Bytes([]byte(w.former))
 	e.Bool(w.reused)
 	e.Bool(w.closing)
 	if e.Uint(uint64(w.wait.what)); w.wait.what != forNothing {
@@ -23,8 +21,7 @@ func (w *web) encode(e layer.Encoder) layer.Encoder {
 }
 
 func decodeWeb(d *layer.Decoder) *web {
-	text := func() string { return string(d.Bytes()) }
-	w := &web{Exchange: http1.Decode(d), rule: Match{text(), text(), text()}, former: text(), reused: d.Bool(), closing: d.Bool()}
+	w := &web{Exchange: http1.Decode(d), former: string(d.Bytes()), reused: d.Bool(), closing: d.Bool()}
 	if w.wait.what = awaited(d.Uint(uint64(forClose))); w.wait.what != forNothing {
 		w.wait.limit = awake.After(time.Duration(d.Uint(math.MaxInt64)))
 	}

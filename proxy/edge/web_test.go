@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/proxy/edge/http1"
 )
 
@@ -245,6 +246,20 @@ func TestAfterAnEarlyAnswerTheBodyGoesOnOnlyIfItWasAccepted(t *testing.T) {
 	}
 }
 
+func TestAClientIsResetIfItsBackendAcceptsABodyAndLeavesBeforeItsEnd(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		const request, response = "POST / HTTP/1.1|Host: a|Content-Length: 3|@Connection: close||", "HTTP/1.1 202 Yes|Content-Length: 0|Connection: close||"
+		client := s.dial()
+		s.say(client, strings.Replace(request, "Connection: close|", "", 1))
+		backend := s.accept()
+		s.hear(backend, request)
+		s.say(backend, response)
+		check(t, backend.Close())
+		s.hear(client, response)
+		expectEnd(t, client, syscall.ECONNRESET)
+	})
+}
+
 func TestTheEdgeAnswersWhatItCannotPassOn(t *testing.T) {
 	s := newSite(t, kind{})
 	s.route.Settings = poolOf()
@@ -377,5 +392,19 @@ func BenchmarkRequest(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// The backend does as Node.js does: it goes on reading after its answer, unless it was asked to close.
+func TestAnUploadThatCrossesItsEarlyAnswerIsReadOrItsClientIsTold(t *testing.T) {
+	bug, s := testkit.KnownBug(t, "J40"), newSite(t, kind{})
+	client := s.dial()
+	s.say(client, "PUT / HTTP/1.1|Host: a|Content-Length: 3||a b")
+	backend := s.accept()
+	request, err := http.ReadRequest(bufio.NewReader(backend))
+	check(t, err)
+	s.answer(backend, client)
+	if request.Close {
+		bug.Errorf("the client has a success, and the edge has told the backend to close without reading the body")
 	}
 }

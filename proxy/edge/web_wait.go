@@ -79,6 +79,7 @@ func (p *pair) heedWait() error {
 	case p.client.socket.Undelivered() > 0 || p.client.socket.SinceDelivery() < maxClosing/2:
 		return io.EOF // it is a slow reader, which the library sees to
 	default:
+		p.client.failed = true
 		p.client.socket.Reset()
 		return net.ErrClosed
 	}

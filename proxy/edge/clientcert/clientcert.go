@@ -4,23 +4,26 @@ package clientcert
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"slices"
 
 	"github.com/tidewater/relay/proxy/internal/servertls"
 )
 
 // Demand returns a config that admits only the clients of these authorities. revoked may be nil.
 // Each handshake goes by both files as they are then, and so does one that resumes a session.
-func Demand(config *tls.Config, authorities *servertls.Followed[*x509.CertPool], revoked *servertls.Followed[*Revoked]) *tls.Config {
+func Demand(config *tls.Config, authorities *servertls.Followed[*servertls.Authorities], revoked *servertls.Followed[*Revoked]) *tls.Config {
 	strict := config.Clone()
-	strict.ClientAuth, strict.ClientCAs = tls.RequireAndVerifyClientCert, authorities.Current()
+	strict.ClientAuth, strict.ClientCAs = tls.RequireAndVerifyClientCert, authorities.Current().Pool
 	if revoked != nil {
 		// Unlike VerifyPeerCertificate, this is called for a resumed session too.
-		strict.VerifyConnection = func(state tls.ConnectionState) error { return revoked.Current().check(state) }
+		strict.VerifyConnection = func(state tls.ConnectionState) error {
+			return revoked.Current().check(authorities.Current().WithSigners(slices.Concat(state.VerifiedChains...)))
+		}
 	}
 	following := strict.Clone()
 	following.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		current := strict.Clone()
-		current.ClientCAs = authorities.Current()
+		current.ClientCAs = authorities.Current().Pool
 		return current, nil
 	}
 	return following

@@ -2,7 +2,6 @@ package clientcert
 
 import (
 	"bytes"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
@@ -103,9 +102,9 @@ func nameOf(der []byte) string {
 	return name.String()
 }
 
-// check refuses a client if any certificate of any of its chains is revoked, even an authority that is itself trusted.
-func (r *Revoked) check(state tls.ConnectionState) error {
-	for _, c := range slices.Concat(state.VerifiedChains...) {
+// check refuses a client if its certificate or any above that is revoked, even an authority that is itself trusted.
+func (r *Revoked) check(certs []*x509.Certificate) error {
+	for _, c := range certs {
 		if _, revoked := r.serials[nameOf(c.RawIssuer)][keyOf(c.SerialNumber)]; revoked {
 			return fmt.Errorf("the certificate of %q, with serial number %X, is revoked", Name([]*x509.Certificate{c}), c.SerialNumber)
 		}

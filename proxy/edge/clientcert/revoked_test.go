@@ -20,7 +20,7 @@ import (
 )
 
 func (r *Revoked) refuses(c *x509.Certificate) bool {
-	return r.check(tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{c}}}) != nil
+	return r.check([]*x509.Certificate{c}) != nil
 }
 
 func TestAListIsReadAsPeopleSaveIt(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 var (
 	errBadStatus  = errors.New("the status line is malformed")
+	errOldChunks  = errors.New("Transfer-Encoding cannot go with HTTP/1.0")
 	errNotOffered = errors.New("it switched to a protocol that was not offered")
 
 	// net/http needs the method to know whether a response has a body.
@@ -32,7 +33,9 @@ func (x *Exchange) readResponse(head []byte) (r *http.Response, f fields, err er
 	} else if r.ProtoMajor != 1 || r.StatusCode < http.StatusContinue || !httpguts.ValidHeaderFieldValue(r.Status) {
 		return nil, "", errBadStatus
 	}
-	f = fieldsOf(head)
+	if f = fieldsOf(head); r.ProtoMinor == 0 && f.has("Transfer-Encoding") {
+		return nil, "", errOldChunks // net/http would take the chunks' lines for part of the body
+	}
 	return r, f, f.check()
 }
 

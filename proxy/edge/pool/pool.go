@@ -179,6 +179,13 @@ func (m *Member) TLS() *tls.Config {
 	return config
 }
 
+// Has reports whether b is a member, in any health. One that is retired is not.
+func (p *Pool) Has(b *Backend) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.members, func(m *Member) bool { return m.Backend == b })
+}
+
 // Keeps reports whether a connection to b should get another request: b is a member, and no other is in better health.
 func (p *Pool) Keeps(b *Backend) bool {
 	p.mu.Lock()

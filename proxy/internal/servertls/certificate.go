@@ -2,7 +2,6 @@ package servertls
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"regexp"
@@ -28,19 +27,6 @@ func Load(files Files) (*Certificate, error) {
 		}
 		return &pair, err
 	}, files.Cert, files.Key)
-}
-
-// LoadAuthorities reads a PEM file of those for the first time.
-func LoadAuthorities(path string) (*Followed[*x509.CertPool], error) {
-	return follow(func(texts [][]byte) (*x509.CertPool, error) {
-		pool := x509.NewCertPool()
-		if !pool.AppendCertsFromPEM(texts[0]) {
-			return nil, errors.New("it has no certificate in PEM")
-		} else if isCutShort(texts[0]) {
-			return nil, errCutShort
-		}
-		return pool, nil
-	}, path)
 }
 
 // isCutShort finds a certificate that package pem would pass over.

@@ -58,20 +58,25 @@ func subjectOf(c *x509.Certificate) string {
 }
 
 // ReadCertificates returns all that a PEM file has.
-func ReadCertificates(path string) (all []*x509.Certificate, _ error) {
+func ReadCertificates(path string) ([]*x509.Certificate, error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}
+	return certificatesIn(text)
+}
+
+// certificatesIn returns those that can be read, also with an error for one that cannot.
+func certificatesIn(text []byte) (all []*x509.Certificate, failure error) {
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "CERTIFICATE" {
 			continue
 		}
-		c, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errCutShort, err)
+		if c, err := x509.ParseCertificate(block.Bytes); err != nil {
+			failure = fmt.Errorf("%w: %w", errCutShort, err)
+		} else {
+			all = append(all, c)
 		}
-		all = append(all, c)
 	}
-	return all, nil
+	return all, failure
 }

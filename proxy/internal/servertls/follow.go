@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"weak"
 
 	"github.com/tidewater/relay/fanout/door"
 )
@@ -24,12 +25,28 @@ type Followed[T any] struct {
 	current T
 	texts   [][]byte // what it was parsed from
 	loaded  time.Time
+	trouble string // that has been logged
 }
 
 // Follow reads files for the first time.
 func Follow[T any](parse func(contents [][]byte) (T, error), paths ...string) (*Followed[T], error) {
 	f := &Followed[T]{paths: paths, parse: parse}
-	return f, f.load()
+	if err := f.load(); err != nil {
+		return f, err
+	}
+	keepLooking(weak.Make(f))
+	return f, nil
+}
+
+// keepLooking goes on for as long as anybody has the value. Were the files read only when it is used,
+// a quiet process could miss a good version, and then go by the one before for as long as the next was broken.
+func keepLooking[T any](used weak.Pointer[Followed[T]]) {
+	time.AfterFunc(reloadInterval/2, func() {
+		if f := used.Value(); f != nil {
+			f.currentWithin(0)
+			keepLooking(used)
+		}
+	})
 }
 
 // follow is Follow, for files of text.
@@ -65,13 +82,19 @@ func (f *Followed[T]) load() error {
 }
 
 // Current returns the very same value until the files change.
-func (f *Followed[T]) Current() T {
+func (f *Followed[T]) Current() T { return f.currentWithin(reloadInterval) }
+
+func (f *Followed[T]) currentWithin(age time.Duration) T {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(f.loaded) >= reloadInterval {
-		if err := f.load(); err != nil {
-			slog.Warn("keeping the last certificate, list or secret", "error", err)
-		}
+	if time.Since(f.loaded) < age {
+		return f.current
+	}
+	if err := f.load(); err == nil {
+		f.trouble = ""
+	} else if err.Error() != f.trouble {
+		f.trouble = err.Error()
+		slog.Warn("keeping the last certificate, list or secret", "error", err)
 	}
 	return f.current
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater/relay/proxy/internal/testcert"
@@ -53,7 +54,7 @@ func TestTheCertificateFollowsItsFiles(t *testing.T) {
 	check(t, err)
 	expect := func(name string) {
 		t.Helper()
-		c.loaded = c.loaded.Add(-reloadInterval)
+		c.currentWithin(0)
 		if got := c.Current().Leaf.DNSNames[0]; got != name {
 			t.Fatalf("got the %s, want the %s", got, name)
 		}
@@ -64,6 +65,22 @@ func TestTheCertificateFollowsItsFiles(t *testing.T) {
 		check(t, os.Truncate(file, 100))
 		expect(name)
 	}
+}
+
+func TestAGoodFileIsSeenThoughNobodyAsksBeforeItBreaks(t *testing.T) {
+	file, second := testcert.New(t, "first").File, testcert.New(t, "second").File
+	synctest.Test(t, func(t *testing.T) {
+		c, err := Load(Files{file, file})
+		check(t, err)
+		check(t, os.Rename(second, file))
+		time.Sleep(time.Second)
+		synctest.Wait()
+		check(t, os.Truncate(file, 100))
+		time.Sleep(time.Minute)
+		if got := c.Current().Leaf.DNSNames[0]; got != "second" {
+			t.Errorf("got the %s", got)
+		}
+	})
 }
 
 func TestSNIChoosesTheCertificate(t *testing.T) {
@@ -125,7 +142,7 @@ func TestAReplacedSecretOpensNoEarlierTicket(t *testing.T) {
 	handshake(t, config, cert.Client)
 	for _, letter := range []string{"a", "b"} {
 		check(t, os.WriteFile(file, bytes.Repeat([]byte(letter), leastSecret), 0o600))
-		secret.loaded = secret.loaded.Add(-reloadInterval)
+		secret.currentWithin(0)
 		if got := handshake(t, config, cert.Client).DidResume; got != (letter == "a") {
 			t.Errorf("with a secret of %s, resumed is %v", letter, got)
 		}
