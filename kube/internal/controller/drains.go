@@ -19,8 +19,19 @@ import (
 	"github.com/tidewater/relay/server/kube/internal/names"
 )
 
-// gaveUp is on an evicted guard whose drain cut clients off. Another try would succeed, and hide that.
-const gaveUp = names.Prefix + "drain-failed"
+const (
+	// gaveUp is on an evicted guard whose drain cut clients off. Another try would succeed, and hide that.
+	gaveUp = names.Prefix + "drain-failed"
+	// awaited is on a guard that was deleted under a cordon, as by "kubectl drain --disable-eviction".
+	awaited = names.Prefix + "awaited"
+)
+
+// mayBeAwaited reports whether a "kubectl drain" may be waiting for p to go. That exits 0 when it does, even after an uncordon.
+func mayBeAwaited(p *core.Pod) bool {
+	return p.Annotations[awaited] != "" || slices.ContainsFunc(p.Status.Conditions, func(c core.PodCondition) bool {
+		return c.Type == core.DisruptionTarget && c.Reason == "EvictionByEvictionAPI"
+	})
+}
 
 // drain empties a node that has no guard on duty, and only then lets its evicted guards go.
 func (c *controller) drain(ctx context.Context, name string) error {
@@ -39,7 +50,7 @@ func (c *controller) drain(ctx context.Context, name string) error {
 		return ctx.Err()
 	} else if err != nil {
 		if warn(err); reason.CutOff.In(err) {
-			err = errors.Join(err, c.giveUp(ctx, g.evicted, err))
+			err = errors.Join(err, c.annotate(ctx, g.evicted, gaveUp, err.Error()))
 		}
 		return err
 	}
@@ -119,8 +130,8 @@ func (c *controller) empty(ctx context.Context, node *core.Node, warn func(error
 	return summary, true, err
 }
 
-func (c *controller) giveUp(ctx context.Context, pods []*core.Pod, why error) (failures error) {
-	patch, _ := json.Marshal(map[string]any{"metadata": map[string]any{"annotations": map[string]string{gaveUp: why.Error()}}})
+func (c *controller) annotate(ctx context.Context, pods []*core.Pod, key, value string) (failures error) {
+	patch, _ := json.Marshal(map[string]any{"metadata": map[string]any{"annotations": map[string]string{key: value}}})
 	for _, p := range pods {
 		_, err := c.api.CoreV1().Pods(p.Namespace).Patch(ctx, p.Name, types.MergePatchType, patch, meta.PatchOptions{})
 		failures = errors.Join(failures, unlessGone(err))

@@ -33,12 +33,16 @@ func (c *controller) syncNodes(ctx context.Context, s *cluster) error {
 	}
 	for _, node := range s.Nodes {
 		g := guardsOn(node.Name, s.pods)
+		if node.Spec.Unschedulable {
+			err = errors.Join(err, c.annotate(ctx, slices.DeleteFunc(slices.Clone(g.evicted), mayBeAwaited), awaited, "true"))
+		}
 		switch {
 		case !plan.IsMember(node):
 			err = errors.Join(err, c.relieve(ctx, g), c.admit(ctx, s, node, g))
 		case len(g.onDuty) > 0:
 			// A guard that came after the cordon may be missing from the list that "kubectl drain" waits for.
 			if slices.ContainsFunc(g.onDuty, isReady) && !node.Spec.Unschedulable {
+				g.evicted = slices.DeleteFunc(g.evicted, mayBeAwaited)
 				err = errors.Join(err, c.relieve(ctx, g))
 			}
 		case needsDrain(node, g, members):

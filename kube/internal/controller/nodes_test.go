@@ -76,11 +76,12 @@ func TestADrainThatCutClientsOffIsNotRepeated(t *testing.T) {
 		w.editNode("n1", func(n *core.Node) { n.Spec.Unschedulable = false })
 		w.addGuard("next", "n1")
 		w.settle()
-		w.expectHeld("guard-n1", false)
+		w.expectHeld("guard-n1", true)
 	})
 }
 
-func TestAnUncordonStopsTheDrain(t *testing.T) {
+// The "kubectl drain" that waits for the guard would exit 0 if that went, and its script would power the node off.
+func TestAnUncordonStopsTheDrainAndOnlyALaterDrainEndsItsEviction(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.relay.drain = func(ctx context.Context) error {
 			<-ctx.Done()
@@ -92,7 +93,27 @@ func TestAnUncordonStopsTheDrain(t *testing.T) {
 		w.editNode("n1", func(n *core.Node) { n.Spec.Unschedulable = false })
 		w.addGuard("next", "n1")
 		w.settle("stopped")
+		w.expectHeld("guard-n1", true)
+
+		w.relay.drain = nil
+		w.editNode("n1", func(n *core.Node) { n.Spec.Unschedulable = true })
+		w.editPod("next", deleted)
+		w.editPod("next", ended)
+		w.settle("drain n1")
 		w.expectHeld("guard-n1", false)
+		w.expectHeld("next", false)
+	})
+}
+
+func TestAnEvictionThatTheControllerMissedOutlastsAnUncordon(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.editPod("guard-n1", func(p *core.Pod) {
+			deleted(p)
+			p.Status.Conditions = []core.PodCondition{{Type: core.DisruptionTarget, Status: core.ConditionTrue, Reason: "EvictionByEvictionAPI"}}
+		})
+		w.addGuard("next", "n1")
+		w.settle()
+		w.expectHeld("guard-n1", true)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"os/exec"
 	"regexp"
@@ -81,22 +82,30 @@ func (c *controller) report(ctx context.Context, was *core.Service, o plan.Outco
 	return nil
 }
 
-// An edgeChecker asks relay-edge itself, so that its rules are written once. It remembers answers for an hour, since certificates expire.
+// An edgeChecker asks relay-edge itself, so that its rules are written once. Its answers depend on the time, since certificates have dates.
 type edgeChecker struct {
-	answers map[[sha256.Size]byte]error
-	since   time.Time
+	answers map[[sha256.Size]byte]edgeAnswer
 }
+
+type edgeAnswer struct {
+	refusal error
+	until   time.Time
+}
+
+// A refusal keeps a Service from being served, so it is remembered only briefly.
+const keepConsent, keepRefusal = time.Hour, 10 * time.Second
 
 // inScratchFile is how relay-edge begins an error. The name differs each time, and means nothing to a Service's owner.
 var inScratchFile = regexp.MustCompile(`relay-edge: |\S*relay-kube-\d+/(edge\.yaml(:\d+)?: )?`)
 
 func (e *edgeChecker) check(listeners []plan.Listener) error {
-	if time.Since(e.since) > time.Hour {
-		e.answers, e.since = map[[sha256.Size]byte]error{}, time.Now()
+	if e.answers == nil {
+		e.answers = map[[sha256.Size]byte]edgeAnswer{}
 	}
+	maps.DeleteFunc(e.answers, func(_ [sha256.Size]byte, a edgeAnswer) bool { return time.Now().After(a.until) })
 	key := sha256.Sum256(plan.Plan{Listeners: listeners}.Marshal())
 	if answer, known := e.answers[key]; known {
-		return answer
+		return answer.refusal
 	}
 	listeners = slices.Clone(listeners)
 	for i := range listeners { // so that settings for backends are judged too. It is not dialled
@@ -113,7 +122,11 @@ func (e *edgeChecker) check(listeners []plan.Listener) error {
 		} else if err != nil {
 			return fmt.Errorf("run relay-edge --check: %w", err)
 		}
-		e.answers[key] = err
+		keep := keepConsent
+		if err != nil {
+			keep = keepRefusal
+		}
+		e.answers[key] = edgeAnswer{err, time.Now().Add(keep)}
 		return err
 	})
 }

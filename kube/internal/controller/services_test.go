@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	core "k8s.io/api/core/v1"
 	discovery "k8s.io/api/discovery/v1"
@@ -68,6 +69,11 @@ func TestTheEdgeItselfJudgesAServicesSettings(t *testing.T) {
 		l.Listen = netip.MustParseAddrPort("192.0.2.1:443")
 		if err := checker.check([]plan.Listener{l}); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%v: got %v, and not %q", l.Settings, err, want)
+		}
+	}
+	for _, answer := range checker.answers {
+		if left := time.Until(answer.until); answer.refusal != nil && left > time.Minute {
+			t.Errorf("a certificate that is a second early would be refused for %v, as %q is", left, answer.refusal)
 		}
 	}
 }

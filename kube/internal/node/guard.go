@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"time"
 
+	core "k8s.io/api/core/v1"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/util/wait"
 
@@ -22,7 +23,7 @@ func (p Pod) Guard(ctx context.Context, certs string, deadline time.Duration) er
 	p.awaitUncordon(ctx)
 	wait.UntilWithContext(ctx, func(ctx context.Context) {
 		// It looks again, since a drain that the controller was giving up may land after the undrain.
-		if orders, answered := p.orders(ctx, certs); answered && (!refilled || orders.Has(fleet.ByShutdown, fleet.ByLastShutdown)) {
+		if orders, answered := p.orders(ctx, certs); answered && (!refilled || orders.Has(fleet.ByShutdown, fleet.ByLastShutdown)) && p.isOnDuty(ctx) {
 			refilled = relay(ctx, "host", "undrain") == nil
 		}
 	}, time.Second)
@@ -62,10 +63,20 @@ func (p Pod) orders(ctx context.Context, certs string) (_ fleet.Orders, answered
 
 // isDeleted says no if it cannot tell, since a needless drain harms nobody.
 func (p Pod) isDeleted(ctx context.Context) bool {
+	pod, err := p.self(ctx)
+	return err == nil && pod.DeletionTimestamp != nil
+}
+
+// isOnDuty says no if it cannot tell. A kubelet that is silent signals no guard that has been evicted, and an undrain would then undo the controller's drain.
+func (p Pod) isOnDuty(ctx context.Context) bool {
+	pod, err := p.self(ctx)
+	return err == nil && pod.DeletionTimestamp == nil
+}
+
+func (p Pod) self(ctx context.Context) (*core.Pod, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	pod, err := p.API.CoreV1().Pods(p.Namespace).Get(ctx, p.Name, meta.GetOptions{})
-	return err == nil && pod.DeletionTimestamp != nil
+	return p.API.CoreV1().Pods(p.Namespace).Get(ctx, p.Name, meta.GetOptions{})
 }
 
 func relay(ctx context.Context, args ...string) error {

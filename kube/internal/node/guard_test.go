@@ -27,3 +27,18 @@ func TestAGuardThatComesAfterACordonWaitsForTheUncordon(t *testing.T) {
 		expect(1, "after the uncordon", err)
 	})
 }
+
+func TestAGuardIsOnDutyOnlyWhileItKnowsThatItHasNotBeenEvicted(t *testing.T) {
+	p := Pod{API: fake.NewSimpleClientset(), Namespace: "relay", Name: "guard"}
+	expect := func(want bool, when string, err error) {
+		if err != nil || p.isOnDuty(t.Context()) != want {
+			t.Fatalf("%s, it should be on duty: %t (%v)", when, want, err)
+		}
+	}
+	expect(false, "with no answer", nil)
+	pod, err := p.API.CoreV1().Pods(p.Namespace).Create(t.Context(), &core.Pod{ObjectMeta: meta.ObjectMeta{Name: p.Name}}, meta.CreateOptions{})
+	expect(true, "while it runs", err)
+	pod.DeletionTimestamp = new(meta.Now())
+	_, err = p.API.CoreV1().Pods(p.Namespace).Update(t.Context(), pod, meta.UpdateOptions{})
+	expect(false, "after its eviction", err)
+}
