@@ -23,7 +23,7 @@ var needs = []struct {
 	// It boots a guest on each core.
 	{regexp.MustCompile(`^kernels/TestSuites$`), 12},
 	// A guest that serves clients has a lab beside it.
-	{regexp.MustCompile(`^kernels/Test(UpgradingTheKernel|Pairs|Upkeep)`), 8},
+	{regexp.MustCompile(`^kernels/Test(UpgradingTheKernel|Pairs|Upkeep)`), 4},
 	// These load their fleets, and judge stalls.
 	{regexp.MustCompile(`^(bench|chaos|scale)/`), labtest.BusyCores},
 	// It has ten times the daemons of most labs.
