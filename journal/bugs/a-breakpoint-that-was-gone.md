@@ -39,9 +39,9 @@ It had been [seen once in a boot](../reviews/restored-tests.md#a-guest-that-pani
 | Two processors on one thread | Drains took 20 s [when it was tried](../decisions/linux-6.1.md#guests). The guests of `TestSuites` run so, and do not have the race. |
 | Switch on every static key before the second processor starts | Not tried. The list would be out of date after the next change. |
 | A newer QEMU | Not tried. Debian 12 has none without another source of packages. |
-| Have QEMU's debugger undo the trap | Chosen. The guest keeps both threads, so the tests' load, timing and limits stay as they were. |
+| Have QEMU's debugger undo the trap | Chosen at first. The guest keeps both threads, so the tests' load, timing and limits stay as they were. |
 
-## Fix
+## The first fix
 
 The guest boots on one processor, says where `kprobe_int3_handler` is, and starts the second once `lab/guest` has a breakpoint there. Only an `int3` that no patch has claimed gets that far.
 The debugger writes the byte at the trap's address back, so that QEMU translates it anew, and has the processor run it again. The second boot after a panic is gone.
@@ -54,6 +54,19 @@ On two cores it met one in each of 20 boots, and without the fix it failed. On o
 `TestUpgradingTheKernel` also passed with that key switched every second throughout, and its guest was spared 3 times.
 
 **The cost** was lost in the noise of a busy host. In one run of each, side by side, the four drains into 6.1 took 88 s in all without the debugger and 72 s with it, and those into 6.12 took 66 and 98 s. The whole test took 550 and 610 s. In CI a drain takes about 2 s.
+
+## The cure: one thread
+
+A study of an older build then saw a guest of 6.1 hang 6 s into its boot, with both processors in a soft lockup. It forced such hangs by adding and removing `clsact`, in two runs of three,
+and QEMU 10.0.2 panicked as 7.2 does. With one thread, none of four runs hung. The debugger could undo only a stale `int3` that reached one handler, and we could not show that the race has no other outcome.
+
+So no guest has two threads. The one that serves clients has one processor, and the debugger, the late start of the second processor and 150 lines are gone.
+`TestAGuestOutlivesPatchingItsKernel` now stresses the guests that still have two processors, on one thread, for all of its 24 s.
+
+**What failed.** The first run of `TestUpgradingTheKernel` on one processor, on a host with a load of 100, ended with "nowhere to go". That was the product's fault: see [T35](T35-a-drain-swamped-a-slow-target.md).
+
+**The cost.** Sixty clients that talk without rest fill one emulated processor, and half of QEMU's time then goes on finding its translations again after each switch of process.
+On two or three cores of that busy host, `TestUpgradingTheKernel` took 365 to 465 s, where CI had recorded 195. Those tests now hold four cores and not eight. Races between two processors of a guest are left to `TestSuites`.
 
 ## Another chance failure in those tests
 

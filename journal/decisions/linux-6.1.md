@@ -36,7 +36,7 @@ On 32 busy cores, the suites took 3 minutes and the upgrade 2.5.
 
 As tests were added that grew to 8.5 minutes. Turning off address randomization in the guest lets QEMU reuse its translations, and letting a guest's two processors
 share one thread took a quarter less CPU in one trial, so there are now twice as many guests. That was wrong for the guest that serves clients: its processors then wait up to 100 ms
-for each other, and drains that had taken 3 s took 20, with over a hundred aborts each. It keeps two threads, and a high priority.
+for each other, and drains that had taken 3 s took 20, with over a hundred aborts each. It kept two threads, and a high priority, until [those proved unsound](../bugs/a-breakpoint-that-was-gone.md). It now has one processor.
 
 ## What the guests found in the tests
 
