@@ -31,9 +31,6 @@ var floors = Activity{
 	OvertakenPlans: 80, AbandonedPlans: 60, UntakenShares: 20,
 }
 
-// usuallySuspended is the part of that floor which the usual weather must reach alone. It has about 100.
-const usuallySuspended = 70
-
 // maxFailures is how many failing schedules are enough to stop at.
 const maxFailures = 25
 
@@ -48,11 +45,6 @@ func TestSchedules(t *testing.T) {
 	if t.Failed() || *hunt {
 		return
 	}
-	if want := usuallySuspended * int(*schedules) / 1000; total[SuspendedSockets] < want {
-		t.Errorf("only %d %s in the usual weather, and %d are needed", total[SuspendedSockets], SuspendedSockets, want)
-	}
-	// The usual weather seldom loses a verdict, so a fifth as many again are made for that. They count toward no other floor.
-	total[SuspendedSockets] += runManyWith(t, Options{theme: brittleLinks}, *firstSeed+*schedules, *schedules/5)[SuspendedSockets]
 	t.Logf("%12d schedules", *schedules)
 	for _, what := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%12d %s", total[what], what)

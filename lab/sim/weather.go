@@ -33,8 +33,8 @@ type weather struct {
 
 // Troubles are chances, and end when the world is healed.
 type troubles struct {
-	packets, messages                                                                                                                            lossiness
-	slowApps, declines, cramped, repairFails, ambiguity, preemption, oldSnapshots, forgeries, impatience, haste, slowEnds, slowLinks, slowRepair float64
+	packets, messages                                                                                                                                       lossiness
+	slowApps, declines, cramped, repairFails, ambiguity, preemption, oldSnapshots, forgeries, impatience, haste, slowEnds, slowLinks, slowRepair, tornLinks float64
 }
 
 type lossiness struct{ loss, repeat, late float64 }
@@ -56,6 +56,10 @@ const zoneSeeds = 1 << 58
 
 // hostSeeds is the first seed that loses a host which is its own front.
 const hostSeeds = 1 << 57
+
+// Faults at random times seldom cut a link while a socket is on loan, so one seed in so many aims at that.
+// The seed itself says which, since to draw it would change every other schedule.
+const tornLinksEvery = 8
 
 func drawWeather(c *clock, seed uint64) weather {
 	sometimes := func(p float64) float64 { return oneOf(c, 0, 0, p/4, p) }
@@ -99,6 +103,8 @@ func drawWeather(c *clock, seed uint64) weather {
 		w.chooseRow(c)
 	case kind < 0.3:
 		w.lengthen(c)
+	case seed%tornLinksEvery == 0:
+		w.tornLinks, w.restlessness = 0.8, 10*ms
 	}
 	if seed&GroupSeeds != 0 {
 		w.addLegs(c)

@@ -258,6 +258,7 @@ func (g *group) lend() {
 	for _, h := range g.members {
 		cargo = append(cargo, h.state)
 	}
+	w.mayTearLink()
 	if g.suspended = true; g.lendInPlace(cargo) {
 		return
 	}
@@ -272,7 +273,15 @@ func (g *group) vote() {
 		g.dropAll()
 	default:
 		g.checking = false
+		w.mayTearLink()
 		w.say(handoff.Answered{Loan: g.loan()})
+	}
+}
+
+// mayTearLink is for a worker that has just come to wait for a verdict.
+func (w *worker) mayTearLink() {
+	if w.chance(w.tornLinks) {
+		w.later(w.between(0, 2*w.latency), func() { w.link.cut() })
 	}
 }
 
