@@ -20,11 +20,11 @@ import (
 // the requests that it has not begun, and nothing tells those from the others. So events wait for "100 Continue".
 // Until then they can be withdrawn, and sent again. Once they have left, it waits for the answer.
 
-// answerGrace is how much longer than Timeout that is. A cut looks just like a backend that is slow, and the
-// client's later messages are lost with the answer. The limit only frees the client of a call that will never end.
+// answerGrace is how much longer than Timeout that is. A cut looks just like a backend that is slow, and to
+// give up leaves the events in doubt. The limit only frees the client of a call that will never end.
 const answerGrace = 5 * time.Minute
 
-// waryTime bounds the wait in isAway, since a backend that crashes on probes would never seem to be back.
+// waryTime bounds an open client's wait in isAway, since a backend that crashes on an unknown ID would never seem to be back.
 const waryTime = 10 * time.Second
 
 // A request is one try at a call.
@@ -98,6 +98,8 @@ func (p *Proxy) callInTurn(r request) (a answer, err error) {
 		return answer{}, errUnreachable.because(fmt.Errorf("status %d", a.status))
 	} else if a.isBalancers() {
 		p.wary.Store(new(awake.After(waryTime)))
+	} else if wary := p.wary.Load(); wary != nil && wary.Passed() && a.status == http.StatusOK {
+		p.wary.CompareAndSwap(wary, nil)
 	}
 	return a, err
 }
@@ -108,9 +110,15 @@ func (a answer) mayPass() bool {
 		a.status == http.StatusRequestTimeout || a.status == http.StatusTooEarly || a.status == http.StatusTooManyRequests
 }
 
-// inDoubt reports whether nobody can know how many of the events the backend has had, if its answer is not a whole 200.
-// A backend may write each reply as it handles each event, so the start of a 200 is no receipt.
-func (a answer) inDoubt() bool { return a.status == 0 || a.status == http.StatusOK || a.isBalancers() }
+// noReceipt returns nil if a, which has been read to its end, shows that the backend has had all the events; see doubt.go.
+func (a answer) noReceipt() error {
+	if a.status != http.StatusOK {
+		return errFailed.because(fmt.Errorf("status %d", a.status))
+	} else if !a.framed {
+		return errUnframed
+	}
+	return nil
+}
 
 func (a answer) isBalancers() bool {
 	return a.status == http.StatusBadGateway || a.status == http.StatusGatewayTimeout
@@ -119,11 +127,14 @@ func (a answer) isBalancers() bool {
 // isAway spares other clients once a balancer's failure has left a call in doubt. Until a probe gets through, none risks its own.
 func (p *Proxy) isAway(s socketState) bool {
 	wary := p.wary.Load()
-	if wary == nil || wary.Passed() {
+	if wary == nil || wary.Passed() && s.HangUpAt.IsZero() {
 		return false
 	}
-	a, _ := p.post(request{socket: s.anonymous(), events: probeEvents, expendable: true, patience: p.Timeout})
-	if a.status == 0 || a.isBalancers() {
+	probe := request{socket: &s, expendable: true, patience: p.Timeout} // a keep-alive, whose answer a closed client cannot miss
+	if !wary.Passed() {
+		probe.socket, probe.events = s.anonymous(), probeEvents
+	}
+	if a, _ := p.post(probe); a.status == 0 || a.isBalancers() {
 		return true
 	}
 	p.wary.CompareAndSwap(wary, nil)
@@ -131,19 +142,22 @@ func (p *Proxy) isAway(s socketState) bool {
 }
 
 // events returns all of them, or the first part of a long answer.
-func (a answer) events() ([]grip.Event, error) {
+func (a answer) events(client string) ([]grip.Event, error) {
 	if a.status != http.StatusOK {
-		return nil, errFailed.because(fmt.Errorf("status %d", a.status))
+		return nil, a.noReceipt()
 	} else if a.sequel != nil {
-		return a.sequel.next()
+		return a.sequel.next(client)
 	}
-	return parseEvents(a.body)
+	return lastEvents(a.body, a.framed, client)
 }
 
-func parseEvents(body []byte) ([]grip.Event, error) {
+// lastEvents parses all that is left of an answer.
+func lastEvents(body []byte, framed bool, client string) ([]grip.Event, error) {
 	events, err := grip.ParseEvents(body)
 	if err != nil {
 		return nil, errMalformed.because(err)
+	} else if !framed {
+		return closeUnframed(events, client), nil
 	}
 	return events, nil
 }

@@ -10,20 +10,23 @@ import (
 )
 
 // A backend may write each reply as it handles each event, so only a whole answer shows that it has had them all.
-func TestNoMessageFollowsAnAnswerThatIsCutShort(t *testing.T) {
+func TestAnAnswerThatIsCutShortIsInDoubt(t *testing.T) {
 	t.Parallel()
 	const chunked, unframed = "Transfer-Encoding: chunked\r\n\r\n", "Connection: close\r\n\r\n"
 	chunk := func(text string) string { return fmt.Sprintf("%x\r\n%s\r\n", len(text), text) }
 	long := pages(10, 512<<10)
-	for name, test := range map[string]struct{ response, next string }{
-		"between events":        {chunked + chunk(event("TEXT", "m:one")), "DISCONNECT  ada"},
-		"in an event":           {chunked + chunk("TEXT 5\r\n"), "DISCONNECT  ada"},
-		"short of its length":   {"Content-Length: 99\r\n\r\n", "DISCONNECT  ada"},
-		"with no length":        {unframed + "TEXT 5\r\n", "DISCONNECT  ada"},
-		"long":                  {chunked + chunk(long), "DISCONNECT  ada"},
-		"long, with no length":  {unframed + long + "TEXT 5\r\n", "DISCONNECT  ada"},
-		"whole, but wrong":      {chunked + chunk("TEXT 5\r\n") + chunk(""), "TEXT third ada"},
-		"long, whole and wrong": {chunked + chunk(long+"TEXT 5\r\n") + chunk(""), "TEXT third ada"},
+	for name, test := range map[string]struct{ response, doubt string }{
+		"between events":                       {chunked + chunk(event("TEXT", "m:one")), "1"},
+		"in an event":                          {chunked + chunk("TEXT 5\r\n"), "1"},
+		"short of its length":                  {"Content-Length: 99\r\n\r\n", "1"},
+		"with no length":                       {unframed + "TEXT 5\r\n", "1"},
+		"long":                                 {chunked + chunk(long), "1"},
+		"long, with no length":                 {unframed + long + "TEXT 5\r\n", "1"},
+		"with no length, between events":       {unframed + event("TEXT", "m:one"), "1"},
+		"with no length, before any":           {unframed, "1"},
+		"long, with no length, between events": {unframed + long, "1"},
+		"whole, but wrong":                     {chunked + chunk("TEXT 5\r\n") + chunk(""), ""},
+		"long, whole and wrong":                {chunked + chunk(long+"TEXT 5\r\n") + chunk(""), ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -43,8 +46,9 @@ func TestNoMessageFollowsAnAnswerThatIsCutShort(t *testing.T) {
 			})
 			c.send("second")
 			c.expectClose(1011, "the backend")
-			w.expectHeard(test.next)
-			if test.next != "TEXT third ada" && hold.Failures("the backend may lack a client's messages") == lost {
+			w.expectAfterDoubt("third", test.doubt)
+			w.expectHeard("DISCONNECT  ada")
+			if test.doubt != "" && hold.Failures("the backend may lack a client's messages") == lost {
 				t.Error("the loss was not counted")
 			}
 		})

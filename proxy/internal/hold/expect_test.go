@@ -15,6 +15,11 @@ import (
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
+// oldAnswer is that of a server of HTTP/1.0.
+func oldAnswer(events string) string {
+	return fmt.Sprintf("HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(events), events)
+}
+
 // dialSlowly meets a server that leaves out "100 Continue", since the body is there by the time that it looks.
 func (w *world) dialSlowly() client {
 	w.intercept(func(out http.ResponseWriter, _ *http.Request) bool {
@@ -23,7 +28,7 @@ func (w *world) dialSlowly() client {
 		defer conn.Close()
 		_, _ = io.ReadFull(in, make([]byte, len("OPEN\r\n")))
 		w.heard <- "OPEN  "
-		_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\nOPEN\r\n")
+		_, _ = io.WriteString(conn, oldAnswer("OPEN\r\n"))
 		return true
 	})
 	return w.dial("")
@@ -59,7 +64,7 @@ func TestAProxyThatWasWrongToChangeItsMindGoesBack(t *testing.T) {
 		conn, in, _ := http.NewResponseController(out).Hijack()
 		defer conn.Close()
 		if _, err := io.CopyN(io.Discard, in, r.ContentLength); err == nil {
-			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n"+event("TEXT", "heard"))
+			_, _ = io.WriteString(conn, oldAnswer(event("TEXT", "heard")))
 		}
 		return true
 	})
@@ -77,7 +82,7 @@ func (w *world) answerUnasked(out http.ResponseWriter, r *http.Request) {
 	} else if events.String() == "OPEN\r\n" {
 		w.heard <- "OPEN  "
 	}
-	_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n"+events.String())
+	_, _ = io.WriteString(conn, oldAnswer(events.String()))
 }
 
 func TestABackendThatDoesNotContinueIsAskedOnlyAtFirst(t *testing.T) {
@@ -131,7 +136,7 @@ func TestABackendThatIsAlwaysSlowIsNotTakenToIgnoreExpect(t *testing.T) {
 		if string(events) == "OPEN\r\n" {
 			w.heard <- "OPEN  "
 		}
-		_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n"+string(events))
+		_, _ = io.WriteString(conn, oldAnswer(string(events)))
 		return true
 	})
 	c := w.dial("")

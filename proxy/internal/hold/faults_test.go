@@ -83,10 +83,8 @@ func TestAMessageIsSentAgainOrItsClientIsTold(t *testing.T) {
 		})
 		if c.send("second"); !f.safe {
 			c.expectClose(1011, "the backend")
-			if f.name == "429" || f.name == "500" { // the backend's own answer, so it knows what it has had
-				w.expectHeard("TEXT third ada")
-			}
-			w.expectHeard("DISCONNECT  ada") // with no repeat, and nothing after a gap
+			w.expectAfterDoubt("third", "1")
+			w.expectHeard("DISCONNECT  ada") // with no repeat
 			return
 		}
 		c.expect("second", "third")

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"slices"
 	"time"
 
@@ -29,8 +28,8 @@ type sequel struct {
 	body     io.Reader // nil once it has ended
 	unparsed []byte
 	framed   bool          // see answer
-	whole    bool          // it has been read to its end
-	carried  bool          // its request had a client's messages
+	whole    bool          // it has been read to its end, and that was marked
+	sent     []byte        // the client's events, in its request
 	patience time.Duration // for each read
 	endTurn  func()
 	ending   arrival
@@ -49,14 +48,13 @@ func (q *sequel) Read(p []byte) (int, error) {
 func (q *sequel) goesOn() bool { return q != nil && q.body != nil }
 
 // next returns the events of the next part.
-func (q *sequel) next() (events []grip.Event, err error) {
+func (q *sequel) next(client string) (events []grip.Event, err error) {
 	for part := bytes.NewBuffer(slices.Clip(q.unparsed)); len(events) == 0; events, q.unparsed = grip.CutEvents(part.Bytes()) {
 		if part.Len() > maxEvent+len("BINARY 700000\r\n\r\n") {
 			return nil, errMalformed.because(errors.New("an event is malformed, or over 7 MiB"))
 		} else if _, err := io.CopyN(part, q, partSize); errors.Is(err, io.EOF) {
-			events, err = parseEvents(part.Bytes())
-			q.body, q.whole = nil, q.framed || err == nil
-			return events, err
+			q.body, q.whole = nil, q.framed
+			return lastEvents(part.Bytes(), q.framed, client)
 		} else if err != nil {
 			return nil, classify(err)
 		}
@@ -105,8 +103,10 @@ func (s *socket) dropSequel() {
 	if q := s.sequel; q != nil {
 		s.sequel = nil
 		q.close()
-		if q.release(); q.carried && !q.whole {
-			s.lose(answer{status: http.StatusOK}, errors.New("its answer was not read to the end"))
+		if q.release(); q.whole {
+			s.settle(q.sent, nil)
+		} else {
+			s.settle(q.sent, errors.New("its answer was not read to a marked end"))
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (s *socket) readOn(behind bool) (waits bool) {
 	case !behind:
 		stop := s.keepListening()
 		s.beginWait()
-		events, err := q.next()
+		events, err := q.next(s.ws.RemoteAddr().String())
 		s.endWait()
 		stop()
 		q.output = output{}

@@ -48,7 +48,7 @@ func (p *Proxy) openSocket(w http.ResponseWriter, r *http.Request) {
 		_, _ = w.Write(a.body)
 		return
 	}
-	events, err := a.events()
+	events, err := a.events(r.RemoteAddr)
 	if err == nil && (len(events) == 0 || events[0].Type != "OPEN") {
 		err = errMalformed.because(errors.New("it does not begin with OPEN"))
 	} else if err == nil {

@@ -102,7 +102,7 @@ func TestAProxysFirstMessageIsSentAgainIfItIsDroppedUnread(t *testing.T) {
 	}
 }
 
-func TestNoMessageFollowsOneThatTheBackendMayHaveLost(t *testing.T) {
+func TestAMessageThatFollowsOneInDoubtSaysSo(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{})
 	c, conn := w.dialRaw()
@@ -115,6 +115,7 @@ func TestNoMessageFollowsOneThatTheBackendMayHaveLost(t *testing.T) {
 	})
 	c.send("second")
 	c.expectClose(1011, "backend failed")
+	w.expectAfterDoubt("third", "1")
 	w.expectHeard("DISCONNECT  ada")
 }
 

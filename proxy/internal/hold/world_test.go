@@ -46,6 +46,7 @@ type world struct {
 	heard       chan string                                                   // "TYPE content user" for each event
 	first       atomic.Pointer[func(http.ResponseWriter, *http.Request) bool] // may deal with a request first
 	probes      atomic.Int32
+	doubts      sync.Map      // the header Grip-In-Doubt, by "TYPE content" of the events that came with it
 	gate        chan struct{} // the backend answers "wait" once it can take from this
 }
 
@@ -161,6 +162,9 @@ func (w *world) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		w.heard <- "nothing"
 	}
 	for _, e := range events {
+		if doubt := r.Header.Get("Grip-In-Doubt"); doubt != "" {
+			w.doubts.Store(e.Type+" "+string(e.Content), doubt)
+		}
 		w.heard <- fmt.Sprintf("%s %s %s", e.Type, e.Content, r.Header.Get("Meta-User"))
 		switch said, saying := strings.CutPrefix(string(e.Content), "say "); {
 		case e.Type == "OPEN":
