@@ -19,6 +19,9 @@ func (l *Listener) reportKept(y *workerlink.Yield) {
 		if s.isResuming() {
 			m.GetDeclined().Resuming++
 		}
+		if s.listsAsDelivering() {
+			m.GetDeclined().Delivering = append(m.GetDeclined().Delivering, s.cookie)
+		}
 		s.mu.Unlock()
 		if reason == "" {
 			continue

@@ -3,8 +3,6 @@
 package worker
 
 import (
-	"cmp"
-
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/internal/sockets"
@@ -75,20 +73,6 @@ func (c *Conn) Reset() {
 		}
 	})
 	_ = c.Close()
-}
-
-// evict makes all of a pair fail, so that neither the edge nor a Close waits for a peer to take its last bytes. It takes mu.
-func (s *socket) evict() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.usable() {
-		return
-	}
-	for _, m := range s.members() {
-		m.broken = cmp.Or[error](m.broken, unix.ECONNABORTED)
-		m.setResetOnClose(true)
-		m.interrupt()
-	}
 }
 
 // SetFormer says whether the listener is open only for connections that it once took, here or elsewhere.

@@ -1855,6 +1855,7 @@ type Declined struct {
 	Kept          []*Kept                `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
 	Resuming      uint32                 `protobuf:"varint,5,opt,name=resuming,proto3" json:"resuming,omitempty"`              // with kept: how many sockets have just been resumed, and may yet be Abandoned
 	GivenUp       bool                   `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // with handoff 0, after an overdue Yield: the socket's handshake is about to be closed
+	Delivering    []uint64               `protobuf:"varint,20,rep,packed,name=delivering,proto3" json:"delivering,omitempty"`  // with kept: the pairs whose client has ended its stream, and whose backend has yet to take all of that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1929,6 +1930,13 @@ func (x *Declined) GetGivenUp() bool {
 		return x.GivenUp
 	}
 	return false
+}
+
+func (x *Declined) GetDelivering() []uint64 {
+	if x != nil {
+		return x.Delivering
+	}
+	return nil
 }
 
 // Kept lists the sockets whose Yield would be declined, for one reason.
@@ -2388,7 +2396,7 @@ func (*Draining) Descriptor() ([]byte, []int) {
 }
 
 // Evict goes only to a worker that has said pairs. A drain that may end what cannot move is waiting for
-// this group, whose client has ended. The worker resets the rest, whatever it has yet to deliver.
+// this group, whose client has ended. The worker resets the rest, unless it would list it in Declined.delivering.
 type Evict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Socket        uint64                 `protobuf:"varint,1,opt,name=socket,proto3" json:"socket,omitempty"`
@@ -2771,14 +2779,17 @@ const file_worker_proto_rawDesc = "" +
 	"\rgroup_service\x18\a \x01(\tR\fgroupService\";\n" +
 	"\aAdopted\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\xb3\x01\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\xd3\x01\n" +
 	"\bDeclined\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
 	"\x04kept\x18\x04 \x03(\v2\x12.relay.worker.KeptR\x04kept\x12\x1a\n" +
 	"\bresuming\x18\x05 \x01(\rR\bresuming\x12\x19\n" +
-	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"Q\n" +
+	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\x12\x1e\n" +
+	"\n" +
+	"delivering\x18\x14 \x03(\x04R\n" +
+	"delivering\"Q\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x17\n" +
 	"\afor_now\x18\x02 \x01(\bR\x06forNow\x12\x18\n" +

@@ -7,9 +7,12 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/lab"
 )
@@ -39,11 +42,6 @@ func TestADrainEvictsPairsWhosePeersAreNotReading(t *testing.T) {
 		func(client, leg net.Conn) net.Conn { w.stall(leg); return client },
 		func(client, leg net.Conn) net.Conn { w.stall(client); reset(client); return leg },
 		func(client, leg net.Conn) net.Conn { w.stall(leg); reset(leg); return client },
-		func(client, leg net.Conn) net.Conn { // both have sent their FINs, so the edge has closed it
-			_, err := client.Write(make([]byte, 256<<10))
-			w.check(errors.Join(err, client.(halfCloser).CloseWrite(), leg.(halfCloser).CloseWrite()))
-			return leg
-		},
 	}
 	for _, kind := range kinds {
 		client, err := w.DialFrom(t.Context(), "client1", netip.AddrPortFrom(w.vips[0], plainPort).String())
@@ -61,6 +59,44 @@ func TestADrainEvictsPairsWhosePeersAreNotReading(t *testing.T) {
 			t.Errorf("the stream of pair %d ended with %v", i, err)
 		}
 	}
+}
+
+// A client that has ended its stream may have left, so no reset can tell it of a loss.
+func TestADrainEvictsNoPairThatIsDeliveringAnEndedStream(t *testing.T) {
+	const size = 256 << 10
+	w := newWorldOf(t, lab.Options{Gateways: 2, Fronts: 1, EchoOnly: true}, startUploadEdge)
+	backend := w.listen(uploadPort)
+	w.MustRelay("drain", "gw2")
+	w.MustRelay("undrain", "gw2")
+	var legs []net.Conn
+	for _, then := range []func(client, leg *net.TCPConn) error{
+		func(_, leg *net.TCPConn) error { return leg.CloseWrite() },
+		func(client, _ *net.TCPConn) error { return client.Close() },
+		func(client, _ *net.TCPConn) error { return errors.Join(client.SetLinger(0), client.Close()) }, // as its host answers a keepalive
+	} {
+		client, err := w.DialFrom(t.Context(), "client1", netip.AddrPortFrom(w.vips[0], plainPort).String())
+		w.check(err)
+		w.limit(client)
+		leg, err := backend.Accept()
+		w.check(err)
+		w.limit(leg)
+		_, err = client.Write(make([]byte, size))
+		w.check(errors.Join(err, client.(halfCloser).CloseWrite()))
+		w.awaitAcknowledged(client)
+		w.check(then(client.(*net.TCPConn), leg.(*net.TCPConn)))
+		legs = append(legs, leg)
+	}
+
+	if r := w.Relay("drain", "gw1", "--deadline", "10s", "--evict", "100/s", "--json"); r.Code != 1 || !strings.Contains(r.Stdout, `"evicted": 0`) {
+		t.Errorf("the drain exited %d: %s", r.Code, r.Stdout)
+	}
+	for i, leg := range legs {
+		if n, err := io.Copy(io.Discard, leg); n != size || err != nil {
+			t.Errorf("pair %d carried %d bytes, and %v", i, n, err)
+		}
+		w.check(leg.Close())
+	}
+	w.MustRelay("drain", "gw1", "--deadline", "15s", "--evict", "100/s")
 }
 
 // The second pair moves. The target then refuses the first, which has ended, for its tuple.
@@ -93,6 +129,17 @@ func TestADrainEvictsAStalledPairWhosePortHasANewClient(t *testing.T) {
 	w.check(errors.Join(err, second.(halfCloser).CloseWrite()))
 	if got, err := io.ReadAll(leg); string(got) != "hello" || err != nil {
 		t.Errorf("the second pair carried %q, and %v", got, err)
+	}
+}
+
+func (w *world) awaitAcknowledged(c net.Conn) {
+	raw, err := c.(syscall.Conn).SyscallConn()
+	w.check(err)
+	for left, giveUp := 1, time.Now().Add(patience); left > 0; time.Sleep(10 * time.Millisecond) {
+		w.check(raw.Control(func(fd uintptr) { left, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }))
+		if w.check(err); time.Now().After(giveUp) {
+			w.t.Fatalf("%d bytes are not acknowledged", left)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // A barrier is one poll of some workers. A link keeps order, so a worker that has
@@ -48,17 +49,23 @@ func (b *barrier) passedBy(w *worker) bool {
 
 // An Inquiry is an event that asks every worker which sockets it would not yield. The Node fills it in as they answer.
 type Inquiry struct {
-	StayedFor time.Duration // as in Poll
-	Kept      map[SocketID]reason.Reason
-	Resuming  int
-	barrier   barrier
+	StayedFor  time.Duration // as in Poll
+	Kept       map[SocketID]reason.Reason
+	Resuming   int
+	Delivering map[steering.Flow]bool // as in Answered
+	barrier    barrier
 }
 
 func (q *Inquiry) apply(n *Node) {
-	q.Kept = map[SocketID]reason.Reason{}
+	q.Kept, q.Delivering = map[SocketID]reason.Reason{}, map[steering.Flow]bool{}
 	q.barrier = barrier{poll: Poll{ListKept: true, StayedFor: q.StayedFor}, heard: func(a Answered) {
 		maps.Copy(q.Kept, a.Kept)
 		q.Resuming += a.Resuming
+		for _, socket := range a.Delivering {
+			if e := n.sockets[socket]; e != nil {
+				q.Delivering[e.flow] = true
+			}
+		}
 	}}
 	n.ask(&q.barrier, n.workers...)
 }

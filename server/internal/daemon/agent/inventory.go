@@ -28,7 +28,7 @@ func (g drainGateway) Inventories(ctx context.Context) func() drain.Inventory {
 				Inventory: l.node.Inventory(q.Kept, byKernel), Passing: l.node.Passing(),
 				Absent: l.silentWorkers(q), Unaccepted: l.unaccepted(&queues), Fence: fence, Unknown: unknown, OpenPorts: l.listedPorts,
 			}
-			inv.Unclosed = unclosed(l, inv.Inventory, queues)
+			inv.Unclosed, inv.Delivering = unclosed(l, inv.Inventory, queues), q.Delivering
 			return inv
 		})
 	}
@@ -76,7 +76,11 @@ func (l *loop) hearDeclined(w *worker, d *workerlink.Declined) {
 			kept[socketID(w.port, cookie)] = why
 		}
 	}
-	l.step(handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason), Kept: kept, Resuming: int(d.Resuming)})
+	a := handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason), Kept: kept, Resuming: int(d.Resuming)}
+	for _, cookie := range d.Delivering {
+		a.Delivering = append(a.Delivering, socketID(w.port, cookie))
+	}
+	l.step(a)
 }
 
 // silentWorkers names those that have no link, or have not answered q.

@@ -27,11 +27,12 @@ type DryRunReport struct {
 // An Inventory is what a drain would meet on its own gateway.
 type Inventory struct {
 	handoff.Inventory
-	Absent, Unaccepted, Unclosed []string        // as in State
-	Passing                      []steering.Flow // as in [handoff.Node.Passing]
-	OpenPorts                    []uint16        // whose servers do not use Relay
-	Fence                        error           // why the gate cannot fence, if so
-	Unknown                      error           // why the kernel's sockets could not be examined, if so
+	Absent, Unaccepted, Unclosed []string               // as in State
+	Passing                      []steering.Flow        // as in [handoff.Node.Passing]
+	Delivering                   map[steering.Flow]bool // as in [handoff.Inquiry]
+	OpenPorts                    []uint16               // whose servers do not use Relay
+	Fence                        error                  // why the gate cannot fence, if so
+	Unknown                      error                  // why the kernel's sockets could not be examined, if so
 }
 
 // A Blocker is one reason why a drain would not finish.

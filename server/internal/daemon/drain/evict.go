@@ -130,6 +130,8 @@ func (e *evictor) findDue(inv Inventory) {
 	for flow, o := range inv.Obstacles {
 		// One that waits for a slow worker or for its target could move, so it is neither, however long that takes.
 		switch code, allAnswer := o.Why.Code, len(inv.Absent) == 0; {
+		case inv.Delivering[flow]: // its client may have left, and would never know of the loss
+			continue
 		case o.Declined && allAnswer && o.Why.Text != workerlink.Staying, !o.Tried && code == reason.Busy, o.MayHaveEnded() && allAnswer:
 			kept = append(kept, flow)
 		case !o.Tried && (code == reason.NotOptedIn || code == reason.Other || code == reason.Socket),
