@@ -76,7 +76,10 @@ func TestALogThatStaysAwayStopsNoTrafficAndGivesNoChannelAWrongStart(t *testing.
 	path.Hold()
 	w.publish("busy", "too early")
 	w.publish("news", "goal") // which they have, and so is in no doubt
-	talker.echo("still there")
+	for _, text := range []string{"still", "there"} {
+		talker.send(text)
+		w.expectHeard("TEXT " + text + " ada")
+	}
 	w.equal(w.get("/").StatusCode, http.StatusOK) //nolint:bodyclose // ends with ctx
 	quiet.send("say " + command("subscribe", "quiet") + command("subscribe", "hall") + event("TEXT", "m:done"))
 	busy.send("say " + command("subscribe", "busy"))
@@ -88,6 +91,7 @@ func TestALogThatStaysAwayStopsNoTrafficAndGivesNoChannelAWrongStart(t *testing.
 	go func() { stream <- w.postTo("/?Grip-Hold=stream&Grip-Channel=busy") }()
 	<-asked
 	path.Release()
+	talker.expect("goal", "still", "there")
 	if got := quiet.read() + quiet.read(); got != "donegoal" && got != "goaldone" {
 		t.Errorf("got %q", got)
 	}

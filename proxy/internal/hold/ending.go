@@ -41,9 +41,6 @@ func (s *socket) endInput(err error) {
 		if farewell.Type = "CLOSE"; closed.Status != relayws.StatusNone {
 			farewell.Content = grip.Closing(uint16(closed.Status), closed.Reason).Content
 		}
-	} else if len(s.Unsent) > 0 { // it may still be reading, and will not get their answers
-		s.abandon(grip.Closing(uint16(relayws.StatusInternalError), string(errUnreachable)))
-		s.HangUpAt = after(0)
 	} else if !errors.Is(err, io.ErrUnexpectedEOF) { // a FIN is answered as a close frame is, since it may close only one half
 		s.abandon(grip.Closing(uint16(relayws.StatusInternalError), ""))
 		s.HangUpAt = after(0) // with no close frame yet: the client has gone
@@ -68,6 +65,9 @@ func (s *socket) answerClose() bool {
 	if len(s.channels()) > 0 {
 		if end = s.proxy.look(longPatience, s.ws.Moving()); end.stale && isClosed(s.ws.Moving()) {
 			return false
+		} else if end.stale && s.awaitsLog() { // its replies would wait for as long as the log is away
+			s.fail(errNoLog)
+			return true
 		}
 	}
 	events, malformed := grip.ParseEvents(s.Reply)

@@ -166,10 +166,37 @@ func (p *Proxy) placeOfEnd(a arrival, topics []string) (head uint64, err error) 
 	return head, err
 }
 
-// placeOfReply returns zero once the log has been silent for long, since a client's own calls must not depend on it.
+// unplaced is the place of a reply until the log answers. It waits in the queue, so the client's messages still reach the backend.
+const unplaced = math.MaxUint64
+
 func (p *Proxy) placeOfReply() uint64 {
 	if s := p.look(shortPatience, nil); !s.stale {
 		return s.head.After
 	}
-	return 0
+	return unplaced
+}
+
+// askForPlace needs the lock.
+func (s *socket) askForPlace() {
+	if s.Through == unplaced {
+		s.head, s.placeBy = s.proxy.hub.Sync(), awake.After(s.proxy.Timeout)
+	}
+}
+
+// placeReplies needs the lock.
+func (o *outbox) placeReplies() {
+	if o.head == nil || !isClosed(o.head) {
+		return
+	}
+	latest := o.proxy.hub.Latest().After
+	for i := range o.replies {
+		o.replies[i].after = min(o.replies[i].after, latest)
+	}
+	o.head = nil
+}
+
+func (o *outbox) awaitsLog() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.head != nil
 }

@@ -13,12 +13,8 @@ import (
 // Any answer may rejoin a channel: subscribe to one that its client has, with a message that may be a snapshot. No newer update may
 // come before that. So what is published is held back once the backend has the events, unless the answer is slow, or much is waiting.
 
-const (
-	// holdTime outlasts a backend that is catching up after a restart, or waiting for the log.
-	holdTime = 20 * time.Second
-	// backlogDelay is how often to look for room in the kernel, while the handler cannot be told of it.
-	backlogDelay = 20 * time.Millisecond
-)
+// holdTime outlasts a backend that is catching up after a restart, or waiting for the log.
+const holdTime = 20 * time.Second
 
 var errOvertaken = errLate.because(errors.New("it subscribes again to a channel, and the client has been sent an update that may be newer than the answer"))
 
@@ -26,7 +22,6 @@ var errOvertaken = errLate.because(errors.New("it subscribes again to a channel,
 type wait struct {
 	asked fanout.Position // the backend knew nothing of the events when this was published
 	hold  *awake.Timer    // opens the gate
-	poll  *time.Timer
 }
 
 // beginWait returns a function for the moment before the events leave.
@@ -35,7 +30,6 @@ func (o *outbox) beginWait() (holdBack func()) {
 	defer o.mu.Unlock()
 	w := &wait{hold: awake.NewTimer(nil)}
 	o.wait = w
-	o.pollBacklog()
 	return func() {
 		o.during(w, func() {
 			w.asked = o.proxy.hub.Latest()
@@ -65,17 +59,6 @@ func (o *outbox) endWait() (asked fanout.Position) {
 	w.hold.Stop()
 	o.wait, o.gate = nil, gate{}
 	return w.asked
-}
-
-// pollBacklog needs the lock.
-func (o *outbox) pollBacklog() {
-	switch w := o.wait; {
-	case w == nil || o.conn.Backlog() == 0 && len(o.replies) == 0:
-	case w.poll == nil:
-		w.poll = time.AfterFunc(backlogDelay, o.deliver)
-	default:
-		w.poll.Reset(backlogDelay)
-	}
 }
 
 // rejoins returns those of topics that the plan rejoins.

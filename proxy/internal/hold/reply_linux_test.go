@@ -71,17 +71,29 @@ func TestAClientThatOutlastsALogCarriesNoNumberOfIt(t *testing.T) {
 
 func TestAHalfClosedClientThatMissesItsRepliesGetsNoCleanClose(t *testing.T) {
 	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience, Outage: time.Second})
+	c, conn := w.dialRaw()
+	w.takeBackendAway()
+	c.send("question")
+	w.check(conn.CloseWrite())
+	c.expectClose(1011, "cannot be reached")
+	w.first.Store(nil)
+	w.expectHeard("TEXT question ada")
+}
+
+func TestAHalfClosedClientOutlastsTheBackendsRestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: patience, Outage: patience})
 	c, conn := w.dialRaw()
 	dropped := w.takeBackendAway()
 	c.send("question")
-	w.check(conn.CloseWrite())
-	w.eventually(func() bool { return unacknowledged(conn) == 0 })
+	w.halfClose(conn)
 	tries := dropped.Load()
 	w.eventually(func() bool { return dropped.Load() > tries+2 })
+	w.publish("news", "goal")
 	w.first.Store(nil)
-	w.expectHeard("TEXT question ada")
-	c.expectClose(1011, "cannot be reached")
+	c.expect("goal", "question")
+	c.expectClose(1000, "")
 }
 
 func TestAReplyFollowsWhatItsProxyHasYetToHearOf(t *testing.T) {

@@ -38,7 +38,11 @@ func (p *Proxy) closeAll() (left int) {
 	for _, value := range p.sockets.Range {
 		s := value.(*socket)
 		s.mu.Lock()
-		if s.topics != nil && s.Closing == nil && (!s.answering && len(s.replies) == 0 || s.stopping.hasStalled(s.conn)) {
+		switch {
+		case s.topics == nil || s.Closing != nil:
+		case s.head != nil:
+			s.end(s.failure(errNoLog))
+		case !s.answering && len(s.replies) == 0 || s.stopping.hasStalled(s.conn):
 			s.end(grip.Closing(uint16(relayws.StatusGoingAway), ""))
 		}
 		s.mu.Unlock()
