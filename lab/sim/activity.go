@@ -55,6 +55,7 @@ const (
 	Relistings         Happening = "stragglers that a successor listed again"
 	Unhearings         Happening = "gateways marked as unheard"
 	Returns            Happening = "gateways heard again"
+	PartedCessions     Happening = "cessions in parts"
 	Bypasses           Happening = "targets bypassed while their agents were away"
 	Copies             Happening = "packets copied to a holder"
 	Forgeries          Happening = "forged SYNs"

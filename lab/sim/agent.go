@@ -53,7 +53,7 @@ func (h *host) startAgent() {
 			h.gate.committed[handoff.ID(r.ID)] = true
 		}
 	}
-	config := handoff.Config{Self: h.self, Layout: h.layout, Egress: h.legTuples, FirstID: handoff.ID(1000 * h.name())}
+	config := handoff.Config{Self: h.self, Layout: h.layout, Egress: h.legTuples, FirstID: handoff.ID(1000 * h.name()), Routes: h.routes}
 	a.node, a.actions = handoff.Recover(config, h.now, h.remains())
 	if len(h.gate.records) > 0 {
 		h.activity[Recoveries]++
@@ -219,6 +219,7 @@ func (a *agent) perform(action handoff.Action) {
 			a.activity[Relistings]++
 		}
 		a.gate.flows[a.tupleOf(do.Flow).index] = do.Route
+		a.checkRoom()
 	case handoff.KeepEnded:
 		for _, e := range do.Ended {
 			a.gate.ended[e.Key()] = e
@@ -287,6 +288,9 @@ func (a *agent) perform(action handoff.Action) {
 	case handoff.Message:
 		if o, ok := do.Body.(handoff.Offer); ok && o.FollowUp && len(o.Claims) > 1 {
 			a.activity[SharedFollowUps]++
+		}
+		if held, ok := do.Body.(handoff.Held); ok && do.ID == 0 && !held.Reclaim {
+			a.activity[PartedCessions]++
 		}
 		a.send(do)
 	case handoff.Publish:

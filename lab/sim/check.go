@@ -27,6 +27,7 @@ const (
 	NewClientsServed Promise = "an unheard gateway's new clients are served within 15 s"
 	DrainsGoOn       Promise = "other drains do not wait for an unheard gateway"
 	TakesBack        Promise = "a gateway that returns takes its buckets back"
+	FitsTheGate      Promise = "no agent writes to a full map"
 	NoPanic          Promise = "nothing panics"
 )
 
@@ -42,7 +43,9 @@ func (v *Violation) String() string {
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
-	if w.violation == nil {
+	if w.tight && (p == Settles || p == TakesBack) {
+		w.over = true // one bucket's flows may not fit
+	} else if w.violation == nil {
 		w.violation, w.over = &Violation{p, w.now, fmt.Sprintf(format, args...)}, true
 		w.logf("%v", w.violation)
 	}

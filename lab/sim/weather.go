@@ -27,6 +27,8 @@ type weather struct {
 	stopsAnAgent                                                                       bool // as a gateway goes with the store
 
 	inPlace bool // in_place.go
+	tight   bool // and leave no room to come to rest
+	crowd   int  // more clients, for whom the gates' maps are too small (room.go)
 
 	dials, tornVerdicts float64 // only with legs (legs.go)
 }
@@ -110,6 +112,9 @@ func drawWeather(c *clock, seed uint64) weather {
 		w.addLegs(c)
 	}
 	w.inPlace = seed&inPlaceSeeds != 0
+	if seed&crowdedSeeds != 0 {
+		w.crowd = 8
+	}
 	return w
 }
 

@@ -39,6 +39,7 @@ type world struct {
 	weather
 
 	layout      steering.Layout
+	routes      handoff.RouteBounds // zero for the real ones, which no run can fill
 	tuples      []*tuple
 	spareTuples []*tuple // of those, the ones that are kept for new clients
 	legTuples   egress   // likewise, for legs
@@ -119,7 +120,7 @@ func (w *world) build() {
 		w.fronts = append(w.fronts, f)
 		w.after(w.between(0, failover.Round), f.round)
 	}
-	for range 3 + w.dice.IntN(7) {
+	for range 3 + w.dice.IntN(7) + w.crowd {
 		t := w.addTuple()
 		w.after(w.between(0, oneOf(&w.clock, 20*ms, 300*ms)), func() { w.connect(t) })
 	}
@@ -128,6 +129,9 @@ func (w *world) build() {
 	}
 	if w.dials > 0 {
 		w.addLegTuples()
+	}
+	if w.crowd > 0 {
+		w.shrinkMaps()
 	}
 	for i := range max(w.gateways, oneOf(&w.clock, 2, 3, 3, 4)) {
 		w.addMachine(i + 1)

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
@@ -13,6 +14,10 @@ import (
 //
 // That begins as a handoff does, with a hold and a flush, so that no handshake
 // is missed. An agent that restarts in the middle aborts it like one.
+//
+// Each straggler needs a route, and the gate may not have room for them all. The buckets that
+// do not fit are left for a later Superseded, and meanwhile their owners' copies serve their clients.
+// Room comes as the others are listed and given back, or their connections follow them.
 
 type cession struct {
 	id     ID
@@ -23,9 +28,10 @@ type cession struct {
 }
 
 // Buckets returns every bucket that this gateway owns, or could come to own without another word from the store.
+// While it cedes in parts, that includes the ceded ones, whose next owners would not ask it for anything.
 func (n *Node) Buckets() (ids []steering.Bucket) {
 	for _, b := range n.met {
-		if b.owned() || b.busy || b.inherited != 0 {
+		if b.owned() || b.busy || b.inherited != 0 || n.cedesInParts && b.holdsStragglers() {
 			ids = append(ids, b.id)
 		}
 	}
@@ -64,7 +70,53 @@ func (e Superseded) apply(n *Node) {
 	}
 	// Like a handoff, it waits for any SYN cookie that only the last agent knew of.
 	if len(owned) > 0 && n.ceding == nil && n.now >= n.blindUntil {
-		n.beginCession(owned, e.OnlyBypassed)
+		n.beginCession(n.thoseThatFit(owned), e.OnlyBypassed)
+	}
+	if n.cedesInParts && n.ceding == nil {
+		n.askToBeAsked()
+	}
+}
+
+// thoseThatFit stops at about a margin's worth, since their clients' packets are held until all have their routes.
+func (n *Node) thoseThatFit(owners []Owner) (fit []Owner) {
+	spare, taken := max(n.spareRoutes(forStragglers), 0), 0
+	for _, o := range owners {
+		if taken >= n.routeBounds.Margin {
+			break
+		}
+		if routes := n.routesToCede(n.bucket(o.Bucket)); taken+routes <= spare {
+			fit, taken = append(fit, o), taken+routes
+		}
+	}
+	n.cedesInParts = len(fit) < len(owners)
+	return fit
+}
+
+func (n *Node) routesToCede(b *bucket) int {
+	return unrouted([]*bucket{b}, (*entry).staysInCession) + len(n.standInsWithNoEntry(b))
+}
+
+func (e *entry) staysInCession() bool { return e.live() || e.state == ended }
+
+// standInsWithNoEntry go to the owner in this gateway's list, and a straggler for each keeps it a holder until then.
+func (n *Node) standInsWithNoEntry(b *bucket) (flows []steering.Flow) {
+	seen := map[steering.Flow]bool{}
+	for _, earlier := range n.standsInFor(b) {
+		if !seen[earlier.Flow] && b.entry(earlier.Flow) == nil {
+			seen[earlier.Flow], flows = true, append(flows, earlier.Flow)
+		}
+	}
+	return flows
+}
+
+// askToBeAsked tells each owner of its stragglers' buckets not to wait until this gateway has ceded the rest.
+func (n *Node) askToBeAsked() {
+	var told []netip.Addr
+	for _, b := range n.split {
+		if b.route.Kind == steering.Forward && !slices.Contains(told, b.route.Peer) {
+			told = append(told, b.route.Peer)
+			n.send(steering.Peer{Addr: b.route.Peer}, 0, Held{Claim: b.claim()})
+		}
 	}
 }
 
@@ -82,6 +134,9 @@ func (n *Node) dropPlans(b *bucket) {
 }
 
 func (n *Node) beginCession(owners []Owner, onlyBypassed bool) {
+	if len(owners) == 0 {
+		return
+	}
 	slot, ok := n.takeSlot()
 	if !ok {
 		return
@@ -97,7 +152,7 @@ func (n *Node) beginCession(owners []Owner, onlyBypassed bool) {
 	for _, b := range parts {
 		n.routeBucket(b, steering.Route{Kind: steering.InHandoff, Epoch: b.route.Epoch, Slot: slot, Quiet: b.route.Quiet})
 	}
-	n.nextList = 0 // a cession cannot be called off, so only a whole list will do
+	n.nextList = 0 // a cession is not called off after its flush, so only a whole list will do
 	n.findUnseen(parts...)
 	n.do(Flush{n.ceding.id})
 }
@@ -106,16 +161,18 @@ func (n *Node) finishCession() {
 	for _, o := range n.ceding.owners {
 		b := n.bucket(o.Bucket)
 		b.overtakeHandshakes()
+		if !n.hasRoom(n.routesToCede(b), wholeMap) { // the flush has brought more
+			n.own(b, b.route.Epoch)
+			b.busy, n.cedesInParts = false, true
+			continue
+		}
 		for _, e := range b.entries {
-			if e.live() || e.state == ended {
+			if e.staysInCession() {
 				n.pin(e)
 			}
 		}
-		// These go to the owner in this gateway's list, and a straggler keeps it a holder until then.
-		for _, earlier := range n.standsInFor(b) {
-			if b.entry(earlier.Flow) == nil {
-				n.pin(b.add(earlier.Flow))
-			}
+		for _, f := range n.standInsWithNoEntry(b) {
+			n.pin(b.add(f))
 		}
 		n.markSplit(b)
 		n.awaitLatecomers(b, steering.Peer{}, o.Epoch)
@@ -129,7 +186,9 @@ func (n *Node) finishCession() {
 		b.busy = false
 	}
 	n.freeSlot(n.ceding.slot)
-	n.ceding = nil
+	if n.ceding = nil; n.cedesInParts {
+		n.askToBeAsked()
+	}
 }
 
 // Below returns the buckets that this gateway owns at or below an epoch, and

@@ -100,6 +100,9 @@ func (n *Node) heard(l listing) {
 			flows = append(flows, h.Flow)
 		}
 	}
+	if !n.hasRoom(n.routesFor(flows...), forLists) {
+		return // b stays quiet, so its copies serve the holder's clients, and the question is repeated
+	}
 	if len(flows) == 0 {
 		n.takeList(b, l, nil)
 		return

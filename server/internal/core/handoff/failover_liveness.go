@@ -12,6 +12,8 @@ var targetDown = reason.Unreachable.Because("the target is down")
 
 func (l Liveness) apply(n *Node) {
 	n.liveness = l
+	n.partlyBack = slices.DeleteFunc(n.partlyBack, func(holder netip.Addr) bool { return !slices.Contains(l.Returning, holder) })
+	n.cedesInParts = n.cedesInParts && l.Unsure
 	for _, s := range slices.Clone(n.sources) {
 		if n.isDown(s.peer.Addr) || l.Unsure && s.givesBuckets() && s.state == offering {
 			s.abort(targetDown)

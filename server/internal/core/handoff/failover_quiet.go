@@ -120,11 +120,18 @@ func (n *Node) askForLists(b *bucket) {
 		b.listID = n.newID()
 	}
 	for _, holder := range b.unlisted {
-		if !n.isDown(holder.Addr) && !slices.Contains(n.liveness.Returning, holder.Addr) {
+		if n.mayAnswer(holder.Addr) {
 			n.send(holder, b.listID, List{Claim: b.claim(), Rivals: b.rivals(holder)})
 		}
 	}
 }
+
+func (n *Node) mayAnswer(holder netip.Addr) bool {
+	return !n.isDown(holder) && (!slices.Contains(n.liveness.Returning, holder) || slices.Contains(n.partlyBack, holder))
+}
+
+// notePartlyBack is for a holder that cedes in parts. It stays Returning until its lists have freed room for the rest.
+func (n *Node) notePartlyBack(holder netip.Addr) { n.partlyBack = appendNew(n.partlyBack, holder) }
 
 // A question is a List. Those of one epoch come from one gateway.
 type question struct {

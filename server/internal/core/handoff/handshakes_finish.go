@@ -137,6 +137,9 @@ func (n *Node) finish(e *entry, seen KernelState) {
 	if like == nil || known && own.Ack != o.Ack && own.Sent > o.Sent && n.now < own.Sent+handshakeTimeout {
 		return // that may be the tuple's next client, and this answer a late one
 	}
+	if !n.hasRoom(n.routesFor(e.flow), wholeMap) {
+		return
+	}
 	slot, ok := n.takeSlot()
 	if !ok {
 		return

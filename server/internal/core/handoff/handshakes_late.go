@@ -66,9 +66,9 @@ func (b *bucket) lacksRoute(f steering.Flow) bool {
 	return e == nil || e.unforwarded
 }
 
-// addLatecomer is for a flow that has a connection here, by the kernel's word.
+// addLatecomer is for a flow that has a connection here, by the kernel's word. With no room it stays fenced, like one that came too late.
 func (n *Node) addLatecomer(f steering.Flow) {
-	if b := n.bucketOf(f); b.takesLatecomers() && b.lacksRoute(f) {
+	if b := n.bucketOf(f); b.takesLatecomers() && b.lacksRoute(f) && n.hasRoom(1, wholeMap) {
 		e := b.entryOrNew(f)
 		e.setUnforwarded(false)
 		e.born, e.latecomer = n.now, true

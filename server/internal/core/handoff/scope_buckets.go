@@ -20,8 +20,8 @@ func (buckets) obstacle(s *source) reason.Reason {
 		return targetDown
 	case s.now < s.blindUntil:
 		return reason.Restart.Because("handshakes from before the agent restarted may be unfinished")
-	case s.flowRoutes > maxFlowRoutes:
-		return reason.Overload.Because("too many stragglers are waiting")
+	case !s.hasRoomToBegin():
+		return tooManyStragglers
 	}
 	return s.abandoning()
 }
@@ -80,8 +80,6 @@ func (buckets) closed(n *Node, from steering.Peer) reason.Reason {
 	case slices.Contains(n.liveness.Returning, from.Addr):
 		// If it was skipped, whoever adopted the bucket knew nothing of this offer.
 		return reason.NoStore.Because("the source has yet to learn which buckets it has lost")
-	case n.flowRoutes > maxFlowRoutes:
-		return tooManyHandoffs
 	}
 	return reason.Reason{}
 }

@@ -227,8 +227,10 @@ func (n *Node) redirect(b *bucket, r Refuse) {
 func (n *Node) abandon(b *bucket, doomed func(*entry) bool) {
 	for _, e := range b.entries {
 		if doomed(e) {
-			// Fence it by a route of its own, which a restart would still find.
-			n.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: b.route.Peer})
+			// Fence it by a route of its own, which a restart would still find. One that has none is fenced by its bucket's.
+			if n.hasRoom(n.routesFor(e.flow), wholeMap) {
+				n.routeFlow(e, steering.Route{Kind: steering.Forward, Peer: b.route.Peer})
+			}
 			n.publishing.change()
 			n.keepUnplaced(e)
 		}

@@ -11,6 +11,8 @@ import (
 
 const assumeOwnKernel = false
 
+func routeBounds() (actual handoff.RouteBounds) { return actual }
+
 func (Config) begin() error { return nil }
 
 func (l *loop) act(action handoff.Action) error { return l.perform(action) }

@@ -20,9 +20,14 @@ var (
 // assumeOwnKernel has a lab's gates run as a real host's do. Then only one of its gateways may send SYN cookies.
 const assumeOwnKernel = true
 
+func routeBounds() handoff.RouteBounds { return sabotage.RouteBounds() }
+
 func (c Config) begin() error { return saboteur.Listen(c.Socket) }
 
 func (l *loop) act(action handoff.Action) error {
+	if err := sabotage.CheckRoom(action, l.gate.Flows); err != nil {
+		return err
+	}
 	actions, events := bug.Twist(action)
 	l.queued = append(l.queued, events...)
 	for _, action := range actions {

@@ -58,10 +58,7 @@ func (g *Gate) KeepEnded(all []steering.Ended, overflow time.Duration) (err erro
 	for i, e := range all {
 		keys[i], values[i] = endedKey(e.Key()), lastAck{Seq: e.Seq, Ack: e.Ack, Clock: e.Clock, Time: e.Until}
 	}
-	if len(all) > 0 {
-		_, err = g.objects.Ended.BatchUpdate(keys, values, nil)
-	}
-	if err == nil && overflow != 0 {
+	if err = putAllInTrie(g.objects.Ended, keys, values); err == nil && overflow != 0 {
 		err = g.objects.EndedOverflow.Put(uint32(0), overflow)
 	}
 	if err != nil {

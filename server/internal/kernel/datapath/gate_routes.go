@@ -19,7 +19,7 @@ func (g *Gate) SetBucket(b steering.Bucket, r steering.Route) { g.buckets[b].Sto
 // SetFlow gives f a route of its own, which overrides its bucket's.
 func (g *Gate) SetFlow(f steering.Flow, r steering.Route) error {
 	word := packRoute(r)
-	if err := g.objects.Flows.Put(keyOf(f.Key()), &word); err != nil {
+	if err := putInTrie(g.objects.Flows, keyOf(f.Key()), &word); err != nil {
 		return fmt.Errorf("route %v: %w", f, err)
 	}
 	if r.Kind == steering.Forward && g.Bucket(g.layout.Bucket(f)).Quiet {

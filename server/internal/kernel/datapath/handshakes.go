@@ -89,7 +89,7 @@ func (g *Gate) Reserve(f steering.Flow, until time.Duration) (err error) {
 	if key := keyOf(f.Key()); until == 0 {
 		err = g.objects.Reserved.Delete(key)
 	} else {
-		err = g.objects.Reserved.Put(key, &until)
+		err = putInTrie(g.objects.Reserved, key, &until)
 	}
 	if err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
 		return fmt.Errorf("reserve %v: %w", f, err)

@@ -28,7 +28,7 @@ func (g *Gate) AwaitLatecomers(b steering.Bucket, epoch steering.Epoch, until ti
 		until, err = 0, nil
 	}
 	if err == nil {
-		err = g.objects.Awaited.Put(keyOf(b), latecomerWait{uint64(epoch), until})
+		err = putInTrie(g.objects.Awaited, keyOf(b), latecomerWait{uint64(epoch), until})
 	}
 	if err != nil {
 		return fmt.Errorf("await the latecomers of bucket %d: %w", b, err)

@@ -98,7 +98,7 @@ type forgottenOpening struct {
 
 func (g *Gate) putOpening(key steering.FlowKey, o movedOpening) error {
 	isNew := errors.Is(g.objects.MovedOpenings.Lookup(keyOf(key), new(movedOpening)), ebpf.ErrKeyNotExist)
-	err := g.objects.MovedOpenings.Put(keyOf(key), o)
+	err := putInTrie(g.objects.MovedOpenings, keyOf(key), o)
 	if err == nil && isNew {
 		g.moved.size++
 	}

@@ -14,7 +14,7 @@ func (g *Gate) CopyTo(b steering.Bucket, epoch steering.Epoch, holders []netip.A
 	for i, h := range holders[:min(len(holders), steering.MaxCopies)] {
 		value[1+i] = binary.BigEndian.Uint32(h.AsSlice())
 	}
-	if err := g.objects.Holders.Put(keyOf(b), value); err != nil {
+	if err := putInTrie(g.objects.Holders, keyOf(b), value); err != nil {
 		return fmt.Errorf("copy the packets of bucket %d to its holders: %w", b, err)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -30,6 +31,32 @@ func flowKeys(flows []steering.Flow) []flowTrieKey {
 // forEachInTrie may visit an entry twice, if another is deleted meanwhile.
 func forEachInTrie[K, V any](m *ebpf.Map, visit func(K, V)) error {
 	return forEach(m, func(key trieKey[K], value V) { visit(key.Whole, value) })
+}
+
+// putInTrie may replace an entry of a full trie. Before Linux 6.13 that takes two steps, between which the key is absent.
+func putInTrie[K any](m *ebpf.Map, key *trieKey[K], value any) error {
+	err := m.Put(key, value)
+	if errors.Is(err, unix.ENOSPC) && m.Delete(key) == nil {
+		return m.Put(key, value)
+	}
+	return err
+}
+
+// putAllInTrie is putInTrie in a batch.
+func putAllInTrie[K, V any](m *ebpf.Map, keys []trieKey[K], values []V) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	_, err := m.BatchUpdate(keys, values, nil)
+	if !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	for i := range keys {
+		if err := putInTrie(m, &keys[i], &values[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deleteAll skips the keys that m lacks.
