@@ -12,7 +12,7 @@ import (
 // Each connection needs a route on both gateways while its bucket is the successor's. These gates have 128.
 func TestAGatewayWithMoreClientsThanRoutesComesBack(t *testing.T) {
 	t.Setenv(sabotage.RoutesVariable, "128")
-	r := rig.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 64, EchoOnly: true, BinDir: labtest.SabotagedBinDir(t)})
+	r := rig.On(t, labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 64, EchoOnly: true, BinDir: labtest.SabotagedBinDir(t)}))
 	r.MustRelay("drain", "gw2")
 	r.MustRelay("undrain", "gw2")
 	clients := r.Connect(200)

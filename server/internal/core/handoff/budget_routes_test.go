@@ -231,3 +231,19 @@ func TestTheNextOwnerOfACededBucketIsToldToAskToo(t *testing.T) {
 		t.Errorf("its last message was %+v", last)
 	}
 }
+
+// The holder sends its stragglers to the bucket's new owner, so no follow-up would ever free these routes.
+func TestASuccessorThatIsFullOfAHoldersRoutesCanCede(t *testing.T) {
+	g := newSmallGate(t, Leftovers{})
+	for id := range steering.Bucket(3) {
+		b, flows := g.bucket(id), g.flowsIn(id, 4)
+		g.own(b, 1)
+		g.serve(flows[0])
+		for _, f := range flows[1:] {
+			g.sendAway(b.add(f), elsewhere.Addr)
+		}
+	}
+	if g.step(supersededIn(3)); slices.ContainsFunc(supersededIn(3).By, g.Behind) {
+		t.Errorf("it waits, with %d routes", g.flowRoutes)
+	}
+}

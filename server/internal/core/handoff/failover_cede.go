@@ -79,7 +79,11 @@ func (e Superseded) apply(n *Node) {
 
 // thoseThatFit stops at about a margin's worth, since their clients' packets are held until all have their routes.
 func (n *Node) thoseThatFit(owners []Owner) (fit []Owner) {
-	spare, taken := max(n.spareRoutes(forStragglers), 0), 0
+	spare, taken := n.spareRoutes(forStragglers), 0
+	for _, o := range owners {
+		spare += n.bucket(o.Bucket).stragglersElsewhere() // nothing but a cession frees their routes
+	}
+	spare = max(min(spare, n.spareRoutes(wholeMap)), 0)
 	for _, o := range owners {
 		if taken >= n.routeBounds.Margin {
 			break
@@ -94,6 +98,15 @@ func (n *Node) thoseThatFit(owners []Owner) (fit []Owner) {
 
 func (n *Node) routesToCede(b *bucket) int {
 	return unrouted([]*bucket{b}, (*entry).staysInCession) + len(n.standInsWithNoEntry(b))
+}
+
+func (b *bucket) stragglersElsewhere() (count int) {
+	for _, e := range b.entries {
+		if e.state == away {
+			count++
+		}
+	}
+	return count
 }
 
 func (e *entry) staysInCession() bool { return e.live() || e.state == ended }
