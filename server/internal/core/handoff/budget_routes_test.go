@@ -110,6 +110,9 @@ func TestAGatewayWithMoreFlowsThanRoutesCedesInParts(t *testing.T) {
 				}
 				g.sent = nil
 				g.step(all, all, all)
+				if g.spareRoutes(forStragglers) < 0 {
+					t.Fatalf("its %d routes leave no room for a list", g.flowRoutes)
+				}
 				asked := slices.ContainsFunc(g.sent, func(m Message) bool { held, is := m.Body.(Held); return is && m.ID == 0 && !held.Reclaim })
 				if !asked && slices.ContainsFunc(all.By, g.Behind) {
 					t.Fatal("its successor would wait for it to cede the rest")
