@@ -250,3 +250,20 @@ func TestASuccessorThatIsFullOfAHoldersRoutesCanCede(t *testing.T) {
 		t.Errorf("it waits, with %d routes", g.flowRoutes)
 	}
 }
+
+func TestAHolderListsOnlySoMuchBetweenTicks(t *testing.T) {
+	n := newNode(0)
+	for i := range 4 * maxListed {
+		n.pin(n.bucketOf(nthFlow(i + 1)).add(nthFlow(i + 1)))
+	}
+	unanswered, ticks := supersededIn(steering.Bucket(n.layout.Buckets)).By, 0
+	for ; len(unanswered) > 0 && ticks < 10; ticks++ {
+		unanswered = slices.DeleteFunc(unanswered, func(o Owner) bool {
+			return has[Message](step(n, 0, NoSocket, from(there, 1, List{Claim: o.Claim})))
+		})
+		n.Step(0, Tick{})
+	}
+	if ticks != 4 {
+		t.Errorf("it took %d ticks, and left %d lists", ticks, len(unanswered))
+	}
+}

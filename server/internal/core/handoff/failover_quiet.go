@@ -153,7 +153,11 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 		return
 	}
 	n.stopAwaiting(b)
-	b.mayBeQuiet = true
+	b.mayBeQuiet, b.returnedBy = true, n.now+giveBackTimeout
+	if n.listed >= maxListed {
+		return // it will be asked again
+	}
+	n.listed += len(b.entries) + len(b.ended)
 	// A handshake that the owner cannot have heard of is listed, to be judged in its turn.
 	q := question{l.Claim.Epoch, id}
 	superseded := func(e *entry) bool { return slices.Contains(l.Superseded, e.flow) }
@@ -174,7 +178,6 @@ func (n *Node) list(owner steering.Peer, id ID, l List) {
 	if fresh {
 		b.answered = q
 	}
-	b.returnedBy = n.now + giveBackTimeout
 	n.look(flows, func(seen kernelStates) {
 		n.abandon(b, func(e *entry) bool {
 			route, ok := sealed[e]

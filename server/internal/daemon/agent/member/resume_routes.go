@@ -49,6 +49,9 @@ func CopyRoutes(h *host.Host, buckets uint32, log *slog.Logger) *CopiedRoutes {
 }
 
 func (c *CopiedRoutes) SetBucket(b steering.Bucket, r steering.Route) {
+	if c.Bucket(b) == r {
+		return // as it is at each question from its owner
+	}
 	c.add(routeChange{Bucket: &handoff.SetBucket{Bucket: b, Route: r}})
 	c.Routes.SetBucket(b, r)
 }
