@@ -254,7 +254,9 @@ func TestASuccessorThatIsFullOfAHoldersRoutesCanCede(t *testing.T) {
 func TestAHolderListsOnlySoMuchBetweenTicks(t *testing.T) {
 	n := newNode(0)
 	for i := range 4 * maxListed {
-		n.pin(n.bucketOf(nthFlow(i + 1)).add(nthFlow(i + 1)))
+		b := n.bucketOf(nthFlow(i + 1))
+		b.ceded = true
+		n.pin(b.add(nthFlow(i + 1)))
 	}
 	unanswered, ticks := supersededIn(steering.Bucket(n.layout.Buckets)).By, 0
 	for ; len(unanswered) > 0 && ticks < 10; ticks++ {

@@ -30,7 +30,7 @@ type cession struct {
 // Buckets returns every bucket that this gateway owns, or could come to own without another word from the store.
 // While it cedes in parts, that includes the ceded ones, whose next owners would not ask it for anything.
 func (n *Node) Buckets() (ids []steering.Bucket) {
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		if b.owned() || b.busy || b.inherited != 0 || n.cedesInParts && b.holdsStragglers() {
 			ids = append(ids, b.id)
 		}
@@ -207,7 +207,7 @@ func (n *Node) finishCession() {
 // Below returns the buckets that this gateway owns at or below an epoch, and
 // whether a handoff under way could add to them.
 func (n *Node) Below(epoch steering.Epoch) (ids []steering.Bucket, unsettled bool) {
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		if b.owned() && max(b.route.Epoch, b.inherited) <= epoch {
 			ids = append(ids, b.id)
 		}

@@ -43,7 +43,7 @@ func (b *bucket) earlierOwners() []steering.Peer {
 // noteStandIns must come before a cession's routes, which name no earlier owner. A restart would find a wish without its exception.
 func (n *Node) noteStandIns() {
 	all := StandIns{}
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		for _, p := range b.keptFor {
 			if b.ceded || b.route.Quiet {
 				all[p.Addr] = append(all[p.Addr], b.id)
@@ -107,7 +107,7 @@ func (n *Node) owe(b *bucket, to steering.Peer) {
 		return // two past owners may want it
 	}
 	b.owedTo, b.returnedBy, b.aborts = to, n.now+giveBackTimeout, 0
-	n.giving.buckets = appendNew(n.giving.buckets, b)
+	n.giving.buckets = append(n.giving.buckets, b)
 }
 
 // The claim may be old: after a wipe the owner raises its epochs, and tells nobody who has no stragglers.

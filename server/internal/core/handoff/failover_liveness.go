@@ -37,7 +37,8 @@ func (n *Node) isDown(gateway netip.Addr) bool { return slices.Contains(n.livene
 // Only a death ends a handoff whose outcome the other party has not heard.
 // One that is unheard may come back and ask.
 func (e Died) apply(n *Node) {
-	pending := func(b *bucket) bool { return slices.Contains(e.Pending, b.id) }
+	sorted := slices.Sorted(slices.Values(e.Pending))
+	pending := func(b *bucket) bool { _, is := slices.BinarySearch(sorted, b.id); return is }
 	for _, s := range slices.Clone(n.sources) {
 		if !slices.Contains(e.Peers, s.peer) {
 			continue

@@ -50,7 +50,7 @@ func (n *Node) keepTaken(b *bucket) {
 
 // resumeAwaiting goes on even with a wait that is over, for no list has named its latecomers. A handoff that is rolled back ends its own.
 func (n *Node) resumeAwaiting(awaited map[steering.Bucket]time.Duration) {
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		if b.patientUntil, b.awaiting = awaited[b.id]; b.awaiting {
 			b.lateUntil, b.forgotten.restUntil = min(b.patientUntil, n.now+handshakeTimeout), b.patientUntil
 			n.markSplit(b)

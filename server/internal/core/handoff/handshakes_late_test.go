@@ -94,7 +94,7 @@ func TestAForgottenHandshakeIsNotTakenForItsTuplesLastConnection(t *testing.T) {
 func TestAFloodsBucketsAreRecalledInTurn(t *testing.T) {
 	const buckets = 4096
 	n := ownerOfAll(buckets)
-	for i, b := range n.met {
+	for i, b := range n.met.inOrder() {
 		n.sendAway(b.add(nthFlow(1000+i)), there.Addr)
 	}
 	recalled := map[steering.Bucket]bool{}

@@ -10,7 +10,7 @@ import (
 // leaveAll makes stragglers of all that n has, in a drain whose target is well.
 func leaveAll(n *Node) {
 	n.Step(0, Admission{Draining: true, Limited: true})
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		for _, e := range b.entries {
 			n.pin(e)
 		}
@@ -20,7 +20,7 @@ func leaveAll(n *Node) {
 }
 
 func recallAll(n *Node, now time.Duration) {
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		n.Step(now, from(there, 0, Recall{b.claim()}))
 	}
 }
@@ -46,7 +46,7 @@ func TestAFloodsStragglersAreCountedWithoutGoingThroughThem(t *testing.T) {
 	n := ownerOfAll(4096)
 	sendFlood(n, maxHandshakes)
 	leaveAll(n)
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		clear(b.entries[1:]) // so that going through them panics
 	}
 	n.nextSweep = time.Hour
@@ -66,7 +66,7 @@ func TestAFloodsHandshakesAreEndedSoonAfterTheirTime(t *testing.T) {
 	sendFlood(n, flood)
 	leaveAll(n)
 	for now := time.Duration(0); now < handshakeTimeout+time.Second; now += n.TickInterval() {
-		if now > n.met[0].heardUntil-ownerSilence+recallInterval {
+		if now > n.met.inOrder()[0].heardUntil-ownerSilence+recallInterval {
 			recallAll(n, now)
 		}
 		if now < handshakeTimeout && n.handshakes != flood {
@@ -167,7 +167,7 @@ func TestAFloodsFollowUpsDoNotTakeTheTurnsOfConnections(t *testing.T) {
 	sendFlood(n, maxHandshakes/4)
 	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
 	leaveAll(n)
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		for _, e := range b.entries {
 			if e.state == handshaking {
 				n.writeOff(e)

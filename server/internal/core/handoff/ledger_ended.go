@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -86,20 +85,16 @@ func (l *ledger) noteEnded(e steering.Ended) bool {
 // expireEnded takes them in the order that they came, and a few at a time. The gate keeps each one's time itself.
 func (l *ledger) expireEnded() {
 	var over []steering.EndedKey
-	touched := map[*bucket]bool{}
-	var buckets []*bucket
 	for _, key := range l.endedInTurn[:min(len(l.endedInTurn), maxExpiries)] {
 		if l.ended[key].Until > l.now {
 			break
 		}
 		delete(l.ended, key)
 		over = append(over, key)
-		if b := l.bucketOf(key.Flow); !touched[b] {
-			touched[b], buckets = true, append(buckets, b)
+		b := l.bucketOf(key.Flow)
+		if b.ended = b.ended[1:]; len(b.ended) == 0 { // its own are in the same order
+			b.ended = nil
 		}
-	}
-	for _, b := range buckets {
-		b.ended = slices.DeleteFunc(b.ended, func(key steering.EndedKey) bool { return l.ended[key].Until == 0 })
 	}
 	if l.endedInTurn = l.endedInTurn[len(over):]; len(over) > 0 {
 		l.do(ForgetEnded{over})

@@ -127,7 +127,7 @@ type FlowState struct {
 
 // FlowsOf returns those of a client's address that have a socket here.
 func (n *Node) FlowsOf(client netip.Addr) (flows []steering.Flow) {
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		for _, e := range b.entries {
 			if e.flow.Client.Addr() == client && e.live() {
 				flows = append(flows, e.flow)
@@ -139,11 +139,10 @@ func (n *Node) FlowsOf(client netip.Addr) (flows []steering.Flow) {
 
 // Where says what this gateway does with the packets of f.
 func (n *Node) Where(f steering.Flow) FlowState {
-	i, known := n.search(n.layout.Bucket(f))
-	if !known {
+	b := n.met.byID[n.layout.Bucket(f)]
+	if b == nil {
 		return FlowState{}
 	}
-	b := n.met[i]
 	w := FlowState{OwnsBucket: b.owned(), Epoch: b.route.Epoch, Moving: b.route.Kind == steering.InHandoff}
 	route := b.route
 	if e := b.entry(f); e != nil {

@@ -107,7 +107,7 @@ func (n *Node) Status() Status {
 
 // HasConnections reports whether a connection to port may be alive here.
 func (n *Node) HasConnections(port uint16) bool {
-	return slices.ContainsFunc(n.met, func(b *bucket) bool {
+	return slices.ContainsFunc(n.met.inOrder(), func(b *bucket) bool {
 		return slices.ContainsFunc(b.entries, func(e *entry) bool {
 			return (e.state == served || e.state == unattended) && e.service().Port() == port
 		})
@@ -117,7 +117,7 @@ func (n *Node) HasConnections(port uint16) bool {
 // Loads returns the buckets that are free to move.
 func (n *Node) Loads() []steering.Load {
 	var loads []steering.Load
-	for _, b := range n.met {
+	for _, b := range n.met.inOrder() {
 		if !b.free() {
 			continue
 		}

@@ -97,8 +97,8 @@ func (n *Node) recall(b *bucket) {
 // reboot, so that the owner's list never outlives its stragglers.
 func (n *Node) recalled(owner netip.Addr, c steering.Claim) {
 	b := n.learnOwner(owner, c)
-	if i, known := n.search(c.Bucket); known {
-		n.renewSeals(n.met[i])
+	if met := n.met.byID[c.Bucket]; met != nil {
+		n.renewSeals(met)
 	}
 	if b != nil {
 		b.recalled = true
