@@ -2,11 +2,13 @@ package handoff
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
-// sweep asks the kernel about the flows whose end no worker will report.
+// sweep asks the kernel about the flows whose end no worker will report. Each
+// is short, but they come sooner and grow while sockets close faster than they are looked at.
 func (n *Node) sweep() {
 	if n.now < n.nextSweep {
 		return
@@ -14,13 +16,16 @@ func (n *Node) sweep() {
 	n.nextSweep = n.now + sweepInterval
 	n.expireEnded()
 	n.expireReservations()
+	behind := n.wakeExpired()
 
-	waiting := n.watched[:0]
+	waiting, long := n.watched[:0], len(n.watched) > maxLooks
 	var looked members
-	due, again, mostDue := 0, 0, maxLooks
+	due, fresh, again, others, mostDue := 0, 0, 0, 0, maxLooks
 	if n.ownedCount == 0 {
 		mostDue *= 4 // few are left whom a long sweep could keep frozen
 	}
+	mostFresh := min(max(n.unlooked/4, maxLooks), 4*maxLooks)
+	n.unlooked = 0
 	for _, e := range n.watched {
 		switch {
 		case e.state == ended && n.now >= e.until && !e.bucket.busy:
@@ -28,26 +33,61 @@ func (n *Node) sweep() {
 			e.isWatched = false
 		case e.state != handshaking && e.state != unattended && e.state != ended:
 			e.isWatched = false
+		case e.state == ended && n.now < e.until && long: // or each sweep would go through two minutes' worth
+			e.isWatched, n.expiring = false, append(n.expiring, expiry{e, e.until})
 		case n.isDue(e) && due < mostDue: // a drain must not wait for their turn
 			due++
 			looked = append(looked, e)
-		case e.closedAt != 0 && again < maxLooks: // on a real link most need this second look
+		case e.fresh && fresh < mostFresh:
+			e.fresh, looked = false, append(looked, e)
+			fresh++
+		case e.fresh:
+			n.unlooked++
+			waiting = append(waiting, e)
+		case e.closedAt != 0 && again < mostFresh: // on a real link most need this second look
 			again++
 			looked = append(looked, e)
-		case e.state == ended || len(looked)-due-again == maxLooks:
+		case e.state == ended || others >= max(maxLooks-fresh, maxLooks/4):
 			waiting = append(waiting, e)
 		default:
+			others++
 			looked = append(looked, e)
 		}
 	}
 	all := n.watched
 	n.watched = append(waiting, looked...) // the others go first next time
 	clear(all[len(n.watched):])
-	if n.hurried = due == mostDue; n.hurried {
+	if n.hurried = behind || due == mostDue || n.unlooked > 0; n.hurried {
 		n.nextSweep = n.now + hurriedSweep
 	}
 	if len(looked) > 0 {
 		n.lookAndPrompt(looked)
+	}
+}
+
+// An expiry is when a TIME_WAIT that no sweep looks at is over.
+type expiry struct {
+	*entry
+	at time.Duration
+}
+
+// wakeExpired has the sweep look at those again, a few at a time. It reports whether it has left some.
+func (l *ledger) wakeExpired() (behind bool) {
+	for range maxExpiries {
+		if len(l.expiring) == 0 || l.expiring[0].at > l.now {
+			return false
+		}
+		if e := l.expiring[0].entry; e.state == ended {
+			l.watch(e)
+		}
+		l.expiring[0], l.expiring = expiry{}, l.expiring[1:]
+	}
+	return true
+}
+
+func (l *ledger) watch(e *entry) {
+	if !e.isWatched {
+		e.isWatched, l.watched = true, append(l.watched, e)
 	}
 }
 
