@@ -172,6 +172,17 @@ func TestAFleetRecoversThoughEveryPlannerIsStopped(t *testing.T) {
 	l.awaitResets()
 }
 
+func TestAFleetRecoversThoughNoPlannerReachesTheStore(t *testing.T) {
+	l := startLoss(t, 20, 1, 32)
+	planners, _ := l.agents()
+	l.powerOff()
+	for _, g := range planners {
+		t.Cleanup(g.CutFromStore())
+	}
+	l.awaitSuccessors()
+	l.awaitResets()
+}
+
 var (
 	lossGateways = flag.Int("gateways", 128, "in BenchmarkLosingASixth")
 	lossBuckets  = flag.Int("buckets-each", 2048, "in BenchmarkLosingASixth, before their sum is rounded up to a power of two")

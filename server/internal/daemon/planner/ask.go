@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidewater/relay/server/internal/control/pki"
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/failover"
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -36,6 +37,9 @@ func (p *Planner) Review(in *wire.ReviewRequest, stream grpc.ServerStreamingServ
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
+	if err := p.canAnswer(q); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	if err := stream.SendHeader(metadata.Pairs(takenHeader, "yes")); err != nil {
 		return err
 	}
@@ -44,6 +48,19 @@ func (p *Planner) Review(in *wire.ReviewRequest, stream grpc.ServerStreamingServ
 		return status.Error(codes.Aborted, err.Error())
 	}
 	return stream.Send(wire.EncodeReviewed(a))
+}
+
+// canAnswer says why a census would fail, if that is known. A question that is taken keeps its asker from every other planner.
+func (p *Planner) canAnswer(q failover.Review) (err error) {
+	if !p.store.Reachable() {
+		return store.ErrUnreachable
+	}
+	p.with(func(time.Duration) {
+		if q.Generation != p.machine.Generation() {
+			err = errOtherGeneration
+		}
+	})
+	return err
 }
 
 // An Asker puts a gateway's questions to the planners. It is for one goroutine.
@@ -55,7 +72,7 @@ type Asker struct {
 
 type failure struct {
 	at    time.Time
-	taken bool // so that planner is running, and may only lack the store
+	taken bool // so that planner is running, and may only be slow
 }
 
 // NewAsker takes the agent's own planner.
@@ -73,9 +90,14 @@ func (a *Asker) Close() {
 func (a *Asker) Ask(ctx context.Context, m fleet.Members, q failover.Review) (failover.Reviewed, error) {
 	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
+	// A refusal costs little, and is not remembered. Else every agent would read a census when the store came back.
+	refused := map[placement.Daemon]bool{}
 	for {
-		d := a.choose(m)
+		d := a.choose(m, refused)
 		if d == a.own.self {
+			if err := a.own.canAnswer(q); err != nil && len(refused) > 0 {
+				return failover.Reviewed{}, fmt.Errorf("no planner can answer: %w", err)
+			}
 			return a.own.answer(ctx, q)
 		}
 		answer, taken, err := a.call(ctx, d, q)
@@ -83,14 +105,17 @@ func (a *Asker) Ask(ctx context.Context, m fleet.Members, q failover.Review) (fa
 			delete(a.failures, d)
 			return answer, nil
 		}
+		if refused[d] = status.Code(err) == codes.FailedPrecondition; refused[d] {
+			continue
+		}
 		if a.failures[d] = (failure{time.Now(), taken}); taken || ctx.Err() != nil {
 			return answer, fmt.Errorf("ask the planner at %v: %w", d.Addr, err)
 		}
 	}
 }
 
-// choose returns this agent's own planner in a fleet so small that all are planners, and if no other is running.
-func (a *Asker) choose(m fleet.Members) placement.Daemon {
+// choose returns this agent's own planner in a fleet so small that all are planners, and if no other is running and can answer.
+func (a *Asker) choose(m fleet.Members, refused map[placement.Daemon]bool) placement.Daemon {
 	best := a.own.self
 	if len(m.Gateways) <= placement.PlanningAgents {
 		return best
@@ -98,6 +123,9 @@ func (a *Asker) choose(m fleet.Members) placement.Daemon {
 	maps.DeleteFunc(a.failures, func(_ placement.Daemon, f failure) bool { return time.Since(f.at) > avoidFor })
 	planners, _ := placement.Planners(m)
 	for _, d := range planners {
+		if refused[d] {
+			continue
+		}
 		if f, failed := a.failures[d]; !failed {
 			return d
 		} else if f.taken && (best == a.own.self || f.at.Before(a.failures[best].at)) {
