@@ -44,7 +44,11 @@ func TestAFleetGoesBackFromTheLastStepAndIsRaisedWithItsOldWorkers(t *testing.T)
 	}
 
 	f.install(thisBuild, daemons...)
-	f.fault("restart-agent", "store3", "store2", "store1", "front2", "front1", "gw1", "gw2")
+	f.fault("restart-agent", "store3", "store2", "front2", "front1", "gw1", "gw2")
+	refused(t, f.try("raise-version"), "the store's member at 198.18.2.1 runs an older build")
+	f.fault("kill", "store1")
+	refused(t, f.try("raise-version"), "the store's member at 198.18.2.1 does not answer")
+	f.fault("restart", "store1")
 	f.do("raise-version")
 	thereAndBack()
 	f.install(thisBuild, workers...)

@@ -30,6 +30,8 @@ func TestAFleetsVersionsRiseOnlyOnceEveryDaemonSpeaksThem(t *testing.T) {
 	f.MustRelay("lab", "fault", "kill-agent", "front2")
 	refused(t, f.Relay("raise-version"), "the front front2 does not answer")
 	f.restartDaemons("front2")
+	refused(t, f.Relay("raise-version"), "the store's member at 198.18.2.1 runs an older build")
+	f.restartDaemons("store1")
 	f.wantRaise(before, after, "--dry-run")
 	refused(t, f.takeOver(afterNext, "gw1"), "go back to a build that speaks both")
 

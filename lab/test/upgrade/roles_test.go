@@ -15,7 +15,7 @@ const beforeRoles = "4c1246d1"
 
 func TestAFleetFromBeforeRolesIsRaisedOnceItsCertificatesHaveThem(t *testing.T) {
 	t.Parallel()
-	f := startReleased(t, beforeRoles, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, EchoOnly: true})
+	f := startReleased(t, beforeRoles, lab.Options{Gateways: 3, Fronts: 1, Workers: 1, EchoOnly: true})
 	authority, err := pki.OpenAuthority(f.Dir() + "/authority")
 	check(t, err)
 	stores, operator := f.Access()
@@ -30,7 +30,10 @@ func TestAFleetFromBeforeRolesIsRaisedOnceItsCertificatesHaveThem(t *testing.T) 
 	refused(t, f.try("version", "--can-replace", pins), "first run 'relay raise-version'")
 
 	f.install(thisBuild, daemons...)
-	f.fault("restart-agent", nodes...)
+	f.fault("restart-agent", append(nodes, "gw3")...)
+	f.do("drain", "gw3")
+	f.fault("kill", "gw3")
+	refused(t, f.try("remove", "gw3"), "gw3 is removed", "the old key still counts", "relay raise-version")
 	refused(t, f.try("raise-version"), "lacks the role")
 	f.fault("renew-cert", nodes...)
 	stale := t.TempDir()

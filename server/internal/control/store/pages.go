@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/version"
 )
 
 // ExposedPath is where a member of "relay store" lists the addresses that its host's firewall leaves to the gate.
@@ -89,6 +90,21 @@ func (c *connection) LastIssued(ctx context.Context, holder string) int64 {
 	}
 	asking.Wait()
 	return slices.Max(append(dates, 0))
+}
+
+// VersionsPath is where a member of "relay store" says the newest versions that it speaks.
+const VersionsPath = "/relay/versions"
+
+// VersionsOf asks a member that is Relay's. They are zero if it is of a release that does not say.
+func (c *connection) VersionsOf(ctx context.Context, v Voter) (speaks version.Fleet, _ error) {
+	if len(v.Endpoints) == 0 {
+		return speaks, fmt.Errorf("%w: it has yet to start", ErrUnreachable)
+	}
+	text, err := c.pageAt(ctx, "https://"+v.Endpoints[0]+VersionsPath)
+	if err == nil && len(text) > 0 {
+		err = json.Unmarshal(text, &speaks)
+	}
+	return speaks, err
 }
 
 // Exposed asks a member that answers for the list at ExposedPath. Any other etcd has none.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,6 +17,7 @@ type Voter struct {
 	Addrs   []netip.Addr // of its host; none if its name is unknown here, and it answers at no endpoint
 	Healthy bool         // it has just served a read, so it is in a majority and has caught up; or, if it has no Addrs, it is linked to one that has
 	Joining bool         // it has no vote yet
+	Relays  bool         // it is a "relay store", whose etcd knows only Unix sockets. Those are named by its address, so it has Addrs
 
 	Endpoints []string // the hosts and ports at which it says that it serves
 	PeerPort  string   // no other member on its host has that
@@ -62,6 +64,7 @@ func (c *connection) voters(ctx context.Context, healthyMembers, linkedMembers f
 		}
 		up := slices.Contains(healthy, m.ID) || len(addrs) == 0 && slices.Contains(linked(), m.ID)
 		v := Voter{Addrs: addrs, Healthy: up && !m.IsLearner, Joining: m.IsLearner, Endpoints: hostPortsOf(m.ClientURLs), id: m.ID}
+		v.Relays = slices.ContainsFunc(m.PeerURLs, func(u string) bool { return strings.HasPrefix(u, "unix://") })
 		for _, peer := range hostPortsOf(m.PeerURLs) {
 			_, v.PeerPort, _ = net.SplitHostPort(peer)
 		}

@@ -166,7 +166,7 @@ func (c *Client) finishRemoval(ctx context.Context, name string, host netip.Addr
 	if kept.HasAny(fleet.GatewayRole | fleet.FrontRole) {
 		return kept, nil // it would only read the new key
 	}
-	if err := c.Rekey(ctx); err != nil && !errors.Is(err, ErrTooOldToRekey) {
+	if err := c.Rekey(ctx); err != nil {
 		return kept, fmt.Errorf("%s is removed and its certificate is revoked, but %w", name, err)
 	}
 	return kept, nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/control/wire"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/version"
@@ -32,7 +33,7 @@ func (c *Client) PlanRaise(ctx context.Context) (Raise, error) {
 	if r.From == r.To {
 		return r, nil
 	}
-	if behind := c.daemonsBehind(ctx, m, lacking(r.To, (*wire.Build).GetNewest)); len(behind) > 0 {
+	if behind := append(c.daemonsBehind(ctx, m, lacking(r.To, (*wire.Build).GetNewest)), c.membersBehind(ctx, r.To)...); len(behind) > 0 {
 		return r, fmt.Errorf("the fleet stays at %v, since not every daemon is known to speak %v: %s; "+
 			"upgrade and start each, or 'relay remove' one that is gone for good", r.From, r.To, Abridge(behind))
 	}
@@ -72,6 +73,27 @@ func lacking(goal version.Fleet, versions func(*wire.Build) *wire.Versions) func
 		}
 		return ""
 	}
+}
+
+// membersBehind describes those of "relay store" that are not known to speak goal. The door of each enforces only its own build's rules.
+func (c *Client) membersBehind(ctx context.Context, goal version.Fleet) []string {
+	voters, err := c.listVoters(ctx)
+	if err != nil {
+		return []string{fmt.Sprint("the store does not list its members: ", err)}
+	}
+	behind := make([]string, len(voters))
+	_ = each(voters, len(voters)+1, func(i int, v store.Voter) error {
+		if !v.Relays {
+			return nil
+		}
+		if speaks, err := c.store.VersionsOf(ctx, v); err != nil {
+			behind[i] = fmt.Sprintf("the store's member at %v does not answer", v.Addrs[0])
+		} else if !speaks.Reaches(goal) {
+			behind[i] = fmt.Sprintf("the store's member at %v runs an older build", v.Addrs[0])
+		}
+		return nil
+	})
+	return slices.DeleteFunc(behind, func(why string) bool { return why == "" })
 }
 
 // daemonsBehind describes those that do not answer, or whose answer has a fault. A dead gateway is
