@@ -130,6 +130,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [H27: a second loss of the store left its restore hanging](H27-a-second-loss.md)
 - [H28: on Linux 6.1, a replay could drop held packets](H28-a-replay-overflows-the-backlog.md)
 - [H29b: an offer that never fits](H29b-an-offer-that-never-fits.md)
+- [H29c: what an agent's budget of descriptors left out](H29c-what-the-budget-left-out.md)
 - [H29: an agent with few descriptors refused every handoff](H29-the-agents-own-descriptors.md)
 - [H30: a dead gateway's client lost its tries to a roll](H30-a-lost-try.md)
 - [H31: a successor went on giving buckets back to a dead gateway](H31-owed-to-the-dead.md)
@@ -146,6 +147,13 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [H65: a backend that hung during a large upload was never timed out](H65-a-backend-that-hangs-in-an-upload.md)
 - [H66: one of several keepalived masters could not be drained](H66-a-master-that-claims-last.md)
 - [H68: a drain gave up by a list of gateways that was 6 s old](H68-a-stale-list-of-targets.md)
+- [J1: an answer that was cut between two events left a silent gap](J1-an-answer-with-no-marked-end.md)
+- [J2: a backend's crash dropped messages that had never been sent to it](J2-later-messages-after-a-crash.md)
+- [J3: `--evict` dropped a stream that its client had ended](J3-evicting-an-ended-stream.md)
+- [J4: a half-closed subscriber was closed by its backend's restart](J4-a-half-close-in-a-restart.md)
+- [J5: a subscriber heard nothing while it waited for a turn](J5-waiting-for-a-turn.md)
+- [J6: a reply overtook publications while the log was away](J6-a-reply-in-the-logs-outage.md)
+- [J40: the `Connection: close` that the edge adds changes what a backend does](J40-connection-close-changes-the-backend.md)
 - [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
@@ -222,6 +230,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [L39: a parked `Read` said "no input yet" of a full socket](L39-no-input-yet.md)
 - [L40: the proxy cut 256 KiB out of the middle of an upload](L40-a-hole-in-an-upload.md)
 - [L41: Tidewater dropped its last replies to a WebSocket client that half-closed](L41-a-half-closed-websocket.md)
+- [M1: a cession filled the gate's map of flows, and ended the agent](M1-a-full-map-ended-the-agent.md)
 - [N13: a store that answers reads, and takes no writes](N13-health-is-a-write.md)
 - [N14: files and lists as people save and type them](N14-files-as-they-are-saved.md)
 - [N17: a NATS of your own discarded young messages](N17-no-max-bytes.md)
@@ -263,6 +272,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [S15e: gateways that share a kernel took each other's cookies](S15e-whose-cookie.md)
 - [S15g: a cookie was taken again in a second wait for latecomers](S15g-a-second-wait.md)
 - [S15: a flood made the agent forget finished connections](S15-forgotten-handshakes.md)
+- [S16c: in a flood, a drain's last clients wait three times in a row (open)](S16c-three-waits-in-a-row.md)
 - [S16: a flood kept real connections from moving](S16-counting-a-flood.md)
 - [S20 and W41: a backlog moved net/http's timeouts](S20-W41-a-backlog-and-http-timeouts.md)
 - [S30: a client that broke its own TLS stopped drains](S30-a-broken-layer-stops-a-drain.md)
@@ -294,6 +304,9 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [T28 and T29: a test that hung, and a reset after both FINs](T28-a-hang-and-a-late-reset.md)
 - [T30: two tests' set-ups lacked a server that a drain now needs](T30-two-set-ups-that-lacked-a-server.md)
 - [T31: a probe drew no answer in a guest with Linux 6.1](T31-a-probe-that-drew-no-answer.md)
+- [T34: set-ups that went on before a fact was true](T34-set-ups-that-went-on-too-soon.md)
+- [T35: a drain swamped a slow target, and then gave it up](T35-a-drain-swamped-a-slow-target.md)
+- [T36: a floor of the simulation lay at its usual count](T36-a-floor-at-its-usual-count.md)
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
 - [U3: clients wait for seconds in the roll of 500](U3-the-roll-of-500.md)
 - [U4: the audit starved its own clients](U4-the-audit-starved-itself.md)
@@ -436,6 +449,21 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [Y1: a guard that was bound late refilled a drained node](Y1-a-late-guard-refilled-a-drained-node.md)
 - [Y2: one Service's port stopped the changes of every Service](Y2-one-services-port-stopped-every-service.md)
 - [Y4: the pods that a shutdown refused held up every rollout](Y4-refused-pods-held-up-rollouts.md)
+- [Y7: giving up a node's drain made `kubectl drain` exit 0, and two more on Kubernetes](Y7-giving-up-a-drain-passed-for-its-end.md)
+- [Z1: the door took a failed read for an empty store](Z1-a-failed-read-opened-the-door.md)
+- [Z2: a revoked write landed when a cut healed](Z2-a-verdict-outlived-its-rules.md)
+- [Z3: a sign of life lived on another's lease](Z3-a-lease-had-no-owner.md)
+- [Z4: a removed gateway joined by its host's other role](Z4-a-removed-gateway-joined-by-another-role.md)
+- [Z5 and Y3: a removal that was cut short left the certificate valid](Z5-a-removal-that-was-cut-short.md)
+- [Z6: a removed host came back with an empty store](Z6-a-removed-host-returned-with-the-store.md)
+- [Z7: a second `relay init` forgot the revocations](Z7-a-second-init-forgot-the-revocations.md)
+- [Z8, Z9 and Z10: certificates that survived their revocation](Z8-certificates-that-survived-their-revocation.md)
+- [Z11 and Z13: commands that passed over what they had not done](Z11-a-raise-beside-an-old-member.md)
+- [Z14: `relay dead` took no report for a report of silence](Z14-no-report-was-taken-for-silence.md)
+- [Z15: removing a front that was cut off stalled every client](Z15-removing-a-front-that-was-cut-off.md)
+- [Z16 and Z17: members of the store that a command did not see](Z16-members-that-the-command-did-not-see.md)
+- [Z21 and Z22: certificates were read in part](Z21-certificates-were-read-in-part.md)
+- [A writer that heeded its backlog filled its socket far past the buffer](a-backlog-that-ratcheted.md)
 - [A guest ran a breakpoint that was gone](a-breakpoint-that-was-gone.md)
 - [A burst made a drain hurry](a-burst-rushed-the-drain.md)
 - [A cut from the log made fast readers slow](a-cut-made-fast-readers-slow.md)
@@ -449,6 +477,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A pong's timeout broke a slow client's connection](a-pong-broke-a-slow-client.md)
 - [A removal revoked a node that was serving](a-removal-revoked-a-serving-node.md)
 - [The simulation's agent did not notice a retired gate](a-retired-gate-in-the-simulation.md)
+- [A retirement reset pairs that were not its own](a-retirement-reset-the-wrong-pairs.md)
 - [A slow crowd took all of TCP's memory](a-slow-crowd-took-tcps-memory.md)
 - [A step of the log's clock could double a retry](a-step-of-the-clock-expired-ids.md)
 - [A storm of side copies](a-storm-of-side-copies.md)
@@ -478,6 +507,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [Longer batches halved a serial publisher's rate](longer-batches-halved-a-publisher.md)
 - [A drain spent its notice before it knew that it would need it](notice-spent-before-it-was-needed.md)
 - [An agent with no descriptor left could publish nothing](no-descriptor-for-the-memo.md)
+- [The chunks of an HTTP/1.0 response, and the log's word for a 502](old-chunks-and-a-502-that-was-closed.md)
 - [A parked handler's `Ready` was called without cause during a move](parked-needless-ready.md)
 - [A drain asked only its proven targets, though they had failed](proven-targets-that-fail-together.md)
 - [A tuple is reserved for the handshake that is waited for](reserved-tuples.md)
@@ -491,3 +521,4 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [Tidewater's worker exited with its clients](tidewater-exited-with-its-clients.md)
 - [A drain ended TLS handshakes and did not count them](tls-handshakes-went-uncounted.md)
 - [Chaos with a lossy WAN broke `one-sender`, and the checker was wrong twice](two-answers-and-a-narrowed-path.md)
+- [Two ways for a revoked client to be let in at the edge](two-revoked-clients-were-let-in.md)

@@ -21,12 +21,14 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A store for thousands of gateways](a-store-for-thousands.md)
 - [A stream could be admitted before the vote](a-stream-is-admitted-before-the-vote.md)
 - [A tunnel that the kernel can merge, and its tag](a-tunnel-that-merges.md)
+- [A write carries what it was judged by](a-write-carries-its-verdict.md)
 - [Balancing](balancing.md)
 - [Batches on the worker link](batches-on-the-worker-link.md)
 - [The bench's workload](bench-workload.md)
 - [Birth: the kernel makes the target's socket](birth.md)
 - [Buckets and tables for a million](buckets-for-a-million.md)
 - [A gateway has buckets only while it can serve every port](buckets-only-while-it-can-serve.md)
+- [What the proxy does after a call in doubt](calls-in-doubt.md)
 - [Crash points, chaos and planted bugs](chaos.md)
 - [Chaos: a stray reset, narrower excuses, and a missing fence](chaos-excuses.md)
 - [Fewer system calls in a move](cheaper-repair.md)
@@ -99,6 +101,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Revoking a certificate, and changing the key of the signals](revoking-and-rekeying.md)
 - [Roles, and a door that reads what it lets in](roles-and-the-stores-door.md)
 - [Rolling a fleet](roll.md)
+- [Room in the gate](room-in-the-gate.md)
 - [The router](router.md)
 - [A scope and a barrier](scope-and-barrier.md)
 - [Simulating failover](simulating-failover.md)

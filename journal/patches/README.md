@@ -26,6 +26,7 @@ These designs were built and not kept. Each applies to the commit of its time, a
 - [five-hundred-cheaper-scan.patch](five-hundred-cheaper-scan.patch)
 - [five-hundred-giving-way.patch](five-hundred-giving-way.patch)
 - [forwarded-headers.patch](forwarded-headers.patch)
+- [one-wait-for-a-contested-tuple.patch](one-wait-for-a-contested-tuple.patch)
 - [open-port-iterator.patch](open-port-iterator.patch)
 - [sampling-a-drain.patch](sampling-a-drain.patch)
 - [serving-gathered-sends.patch](serving-gathered-sends.patch)

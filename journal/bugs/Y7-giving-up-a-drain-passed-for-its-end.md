@@ -1,4 +1,4 @@
-# Y5: giving up a node's drain made `kubectl drain` exit 0, and two more on Kubernetes
+# Y7: giving up a node's drain made `kubectl drain` exit 0, and two more on Kubernetes
 
 **Found by:** a tester, on the chart in the project's own cluster, twice in two runs each.
 
@@ -14,5 +14,6 @@ A guard now asks the API server whether it has been deleted before each undrain,
 
 **Open, from the same tester.**
 
-- **Y6.** A node that comes back with an empty disk stays drained after its uncordon, since the order's author was on that disk. The controller could keep its own order on the Node.
-- **Y7.** Patching one of the store's three nodes leaves two members on another, since they only prefer to be apart. Demanding it would stop a cluster with fewer nodes from starting, and so would a spread that counts tainted nodes.
+- **Y8.** A node that comes back with an empty disk stays drained after its uncordon, since the order's author was on that disk. The controller could keep its own order on the Node.
+- **Y9.** Patching one of the store's three nodes leaves two members on another, since they only prefer to be apart. Demanding it would stop a cluster with fewer nodes from starting, and so would a spread that counts tainted nodes.
+- **Y10.** After every node has lost its power, the store is empty, no daemon that has booted recreates a fleet, and the controller founds one only once. It could found another, but `relay init` takes an agent's silence for the lack of a fleet. That is too weak for something that nobody asked for, so the agents must first be able to say that they have none.
