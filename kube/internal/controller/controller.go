@@ -90,6 +90,7 @@ func (c *controller) lead(ctx context.Context) {
 		loops.Go(func() { repeat(ctx, changed, func() error { return step(ctx, w.snapshot()) }) })
 	}
 	loops.Go(func() { repeat(ctx, nil, func() error { return c.readMembers(ctx) }) })
+	loops.Go(func() { repeat(ctx, nil, func() error { return c.finishRemovals(ctx) }) })
 	loops.Wait()
 }
 

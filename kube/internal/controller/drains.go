@@ -172,6 +172,14 @@ func (c *controller) remove(ctx context.Context, h host) error {
 	return c.readMembers(ctx)
 }
 
+// finishRemovals is for a node that is no longer listed, and so has no job, though the last controller died or a daemon held the new key up.
+func (c *controller) finishRemovals(ctx context.Context) error {
+	if c.members.Load() == nil || len(c.jobs.hosts(removing)) > 0 {
+		return nil
+	}
+	return c.fleet.FinishRemovals(ctx)
+}
+
 // found creates the fleet, once. A store that is empty later is refilled by the fleet, and a second fleet would be in its way.
 func (c *controller) found(ctx context.Context, gateways []host) error {
 	if _, err := c.api.CoreV1().ConfigMaps(c.Namespace).Get(ctx, names.FleetConfigMap, meta.GetOptions{}); !apierrors.IsNotFound(err) {

@@ -304,3 +304,17 @@ func TestTheFleetIsCreatedOnceWithAgentsThatRun(t *testing.T) {
 		w.settle() // though the store is empty
 	})
 }
+
+func TestTheKeyIsSeenToOnceNoRemovalIsRunning(t *testing.T) {
+	inWorld(t, func(w *world) {
+		drained := make(chan struct{})
+		w.relay.drain = func(context.Context) error { <-drained; return nil }
+		w.must(w.api.CoreV1().Nodes().Delete(w.Context(), "n1", meta.DeleteOptions{}))
+		w.settle("drain n1")
+		w.must(w.finishRemovals(w.Context()))
+		close(drained)
+		w.settle("remove n1 at 10.0.0.1")
+		w.must(w.finishRemovals(w.Context()))
+		w.settle("finish the removals")
+	})
+}

@@ -22,6 +22,8 @@ type operator interface {
 	// Drain succeeds only if the host can be powered off. It tells again why a try has failed.
 	Drain(ctx context.Context, h host, again func(error)) (summary string, _ error)
 	Remove(context.Context, host, fleet.Members) error
+	// FinishRemovals changes the key, if one was cut short before that.
+	FinishRemovals(context.Context) error
 }
 
 type relay struct{ *admin.Client }
@@ -68,4 +70,11 @@ func (r relay) Remove(ctx context.Context, h host, m fleet.Members) (err error) 
 		_, err = r.RemoveFront(ctx, f)
 	}
 	return err
+}
+
+func (r relay) FinishRemovals(ctx context.Context) error {
+	if owed, err := r.Store().OwesKeys(ctx); err != nil || !owed {
+		return err
+	}
+	return r.Rekey(ctx)
 }

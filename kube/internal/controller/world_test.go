@@ -83,6 +83,11 @@ func (f *fakeFleet) Remove(_ context.Context, h host, _ fleet.Members) error {
 	return nil
 }
 
+func (f *fakeFleet) FinishRemovals(context.Context) error {
+	f.note("finish the removals")
+	return nil
+}
+
 func (f *fakeFleet) change(name string, edit func(*fleet.Gateway)) {
 	f.Lock()
 	defer f.Unlock()

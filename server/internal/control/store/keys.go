@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
@@ -54,4 +56,18 @@ func (s *Store) StepKeys(ctx context.Context, step func(fleet.Members) (steering
 	same := []clientv3.Cmp{unchangedSince(keysPrefix, at), unchangedSince(gatewaysPrefix, at), unchangedSince(frontsPrefix, at)}
 	_, err = s.In(resp.generation).txn(ctx, same, append(putKeys(next), clientv3.OpDelete(keysPrefix, clientv3.WithRange(keysKey(next))))...)
 	return err
+}
+
+// OwesKeys reports whether a change of the keys is unfinished, or has yet to follow a revocation. It goes by the order of the writes.
+func (s *Store) OwesKeys(ctx context.Context) (bool, error) {
+	resp, err := s.txn(ctx, nil, getPrefix(keysPrefix), getPrefix(revokedPrefix, clientv3.WithKeysOnly()))
+	if err != nil {
+		return false, err
+	}
+	var changed int64
+	for _, kv := range results(resp, 0) {
+		changed = max(changed, kv.ModRevision)
+	}
+	m, err := withMembers(fleet.Members{}, results(resp, 0))
+	return !m.Keys.Settled() || slices.ContainsFunc(results(resp, 1), func(kv *mvccpb.KeyValue) bool { return kv.ModRevision > changed }), err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestARemovedHostThatReachesAnEmptyStoreFirstIsPutOutAgain(t *testing.T) {
@@ -54,4 +55,20 @@ func TestRevocationsOutlastASecondInit(t *testing.T) {
 	if got := e.members().Revoked; !slices.Equal(got, revoked) {
 		t.Errorf("the store has %v", got)
 	}
+}
+
+func TestANewKeyIsOwedFromARevocationUntilItsLastStep(t *testing.T) {
+	e, _, _ := startFleet(t)
+	expect := func(want bool, when string) {
+		if owed, err := e.OwesKeys(e.ctx); err != nil || owed != want {
+			t.Errorf("%s, it is %t: %v", when, owed, err)
+		}
+	}
+	expect(false, "at first")
+	e.check(e.Revoke(e.ctx, fleet.Revocation{Holder: "alice", Roles: fleet.OperatorRole, At: 1}))
+	for range 3 {
+		expect(true, "before a step")
+		e.check(e.StepKeys(e.ctx, func(m fleet.Members) (steering.Keys, error) { return m.Keys.Next([16]byte{7}, true, 0), nil }))
+	}
+	expect(false, "at last")
 }
