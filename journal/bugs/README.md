@@ -192,6 +192,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K62: an unheard source dropped a bucket's last claim](K62-the-last-claim.md)
 - [K63: a drain ended while the fronts still steered a bucket to its gateway](K63-a-bucket-ceded-to-the-dead.md)
 - [K64: the simulation's fronts did not remind a wiped store of a death](K64-the-model-forgot-a-death.md)
+- [K65: a new leg waits while a stale front feeds a gateway that has been bypassed (open)](K65-a-new-leg-behind-a-stale-front.md)
 - [L1: a move threw away a departed client's last messages](L1-unread-input.md)
 - [L2: a power loss of the log took confirmed publications](L2-log-power-loss.md)
 - [L3c: an outside NATS loses confirmed messages after three faults](L3c-a-nats-member-on-an-old-disk.md)

@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewater/relay/internal/testkit"
+)
 
 // Each of these broke a promise once. A change to the core or the model may give a seed another course, so each cause has a test in the core too.
 func TestSeedsThatHaveFailed(t *testing.T) {
@@ -26,5 +30,14 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 		if _, v := Run(Options{Seed: seed, plant: plant{event: forgetCookies}}); v != nil {
 			t.Errorf("%s, flood %d: %v", bug, seed, v)
 		}
+	}
+}
+
+func TestANewLegIsAnsweredBehindAStaleFront(t *testing.T) {
+	bug := testkit.KnownBug(t, "K65")
+	if _, v := Run(Options{Seed: 576460753113455450}); v != nil && v.Promise == FailsStatic {
+		bug.Errorf("%v", v)
+	} else if v != nil {
+		t.Error(v)
 	}
 }
