@@ -246,7 +246,7 @@ func TestASuccessorThatIsFullOfAHoldersRoutesCanCede(t *testing.T) {
 			g.sendAway(b.add(f), elsewhere.Addr)
 		}
 	}
-	if g.step(supersededIn(3)); slices.ContainsFunc(supersededIn(3).By, g.Behind) {
+	if g.step(supersededIn(3), supersededIn(3)); slices.ContainsFunc(supersededIn(3).By, g.Behind) {
 		t.Errorf("it waits, with %d routes", g.flowRoutes)
 	}
 }
@@ -267,5 +267,23 @@ func TestAHolderListsOnlySoMuchBetweenTicks(t *testing.T) {
 	}
 	if ticks != 4 {
 		t.Errorf("it took %d ticks, and left %d lists", ticks, len(unanswered))
+	}
+}
+
+func TestATargetRefusesMoreHandshakesThanItsGateCanKeep(t *testing.T) {
+	n, b := owner()
+	n.sendAway(b.add(theFlow), there.Addr)
+	admit := answer(n, 1, Offer{FollowUp: true, Claims: []steering.Claim{{Bucket: b.id}}}).(Admit)
+	n.roomForOpenings = func() int { return 1 - maxOpenings }
+	expectRefusal(t, answer(n, admit.Handoff, Prepare{Openings: []steering.Opening{theOpening, theOpening}}), "no room for more handshakes")
+}
+
+func TestACessionOfEmptyBucketsGoesInPartsToo(t *testing.T) {
+	g := newSmallGate(t, Leftovers{})
+	for b := range steering.Bucket(10) {
+		g.own(g.bucket(b), 1)
+	}
+	if g.step(supersededIn(10)); g.ownedCount != 10-fewRoutes.Margin {
+		t.Errorf("one step left %d buckets", g.ownedCount)
 	}
 }

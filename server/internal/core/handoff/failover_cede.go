@@ -77,7 +77,7 @@ func (e Superseded) apply(n *Node) {
 	}
 }
 
-// thoseThatFit stops at about a margin's worth, since their clients' packets are held until all have their routes.
+// thoseThatFit stops at about a margin's worth of writes to the gate, since their clients' packets are held until all are done.
 func (n *Node) thoseThatFit(owners []Owner) (fit []Owner) {
 	spare, taken := n.spareRoutes(forStragglers), 0
 	for _, o := range owners {
@@ -85,7 +85,7 @@ func (n *Node) thoseThatFit(owners []Owner) (fit []Owner) {
 	}
 	spare = max(min(spare, n.spareRoutes(wholeMap)), 0)
 	for _, o := range owners {
-		if taken >= n.routeBounds.Margin {
+		if taken+len(fit) >= n.routeBounds.Margin {
 			break
 		}
 		if routes := n.routesToCede(n.bucket(o.Bucket)); taken+routes <= spare {

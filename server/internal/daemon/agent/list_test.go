@@ -1,7 +1,10 @@
 package agent
 
 import (
+	"log/slog"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -37,5 +40,22 @@ func TestEmptyAcceptQueuesSpareNoListWhileAWorkerHasNoLink(t *testing.T) {
 	l.node.Step(0, handoff.Ready{Worker: 1})
 	if lists() {
 		t.Error("it lists, though the worker can be polled")
+	}
+}
+
+// flooded is a gate whose notes of handshakes have overflowed, on a host where the agent has no descriptor to spare.
+type flooded struct {
+	host.Routes
+	host.SocketTable
+}
+
+func (flooded) Handshakes(func(steering.Flow, bool, time.Duration)) (lost bool) { return true }
+func (flooded) List() ([]sockdiag.Socket, error)                                { return nil, nil }
+func (flooded) SentCookies() (bool, error)                                      { return false, syscall.EMFILE }
+
+func TestAFloodDoesNotEndAnAgentThatIsOutOfDescriptors(t *testing.T) {
+	l := &loop{gate: flooded{}, table: flooded{}, log: slog.New(slog.DiscardHandler)}
+	if err := l.queueHandshakes(); err != nil || l.queued[0] != handoff.Event(handoff.Missed{SentCookies: true}) {
+		t.Errorf("it queued %+v, and failed with %v", l.queued, err)
 	}
 }
