@@ -34,4 +34,4 @@ The simulation ran with maps of a few routes. No draft broke a promise of safety
 
 With maps of the real size, 7,200 schedules of six kinds of weather gave the same counts before and after.
 
-The margin is 62,144, half of what was already left over. It also bounds one part, since a part's packets are held while its routes are written, at about 8 µs each.
+The margin is 62,144, half of what was already left over. It also bounds the routes and buckets of one part, since its packets are held while those are written, at about 8 µs each.

@@ -33,7 +33,7 @@ func forEachInTrie[K, V any](m *ebpf.Map, visit func(K, V)) error {
 	return forEach(m, func(key trieKey[K], value V) { visit(key.Whole, value) })
 }
 
-// putInTrie may replace an entry of a full trie. Before Linux 6.13 that takes two steps, between which the key is absent.
+// putInTrie may replace an entry of a full trie. On kernels from before December 2024 that takes two steps, between which the key is absent.
 func putInTrie[K any](m *ebpf.Map, key *trieKey[K], value any) error {
 	err := m.Put(key, value)
 	if errors.Is(err, unix.ENOSPC) && m.Delete(key) == nil {

@@ -1,0 +1,49 @@
+package handoff
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
+
+// The target writes them to its gate while the bucket's clients are frozen.
+func TestConnectionsThatHaveEndedAddToABucketsWeight(t *testing.T) {
+	bug := testkit.KnownBug(t, "M4")
+	n, b := owner()
+	empty := n.Loads()
+	for i := 1; len(b.entries) < 500; i++ {
+		if n.layout.Bucket(nthFlow(i)) == b.id {
+			n.end(b.add(nthFlow(i)))
+		}
+	}
+	if slices.Equal(n.Loads(), empty) {
+		bug.Errorf("with 500 of them its load is still %+v", empty)
+	}
+}
+
+func TestGivingBackGoesOnWhileItMakesProgress(t *testing.T) {
+	bug := testkit.KnownBug(t, "M5")
+	n, first := owner()
+	second := n.bucket(first.id ^ 1)
+	n.own(second, 5)
+	for _, b := range []*bucket{first, second} {
+		n.Step(0, from(there, 0, Held{Claim: b.claim(), Reclaim: true}))
+	}
+	n.Step(0, Tick{})
+	stored(n)
+
+	const late = giveBackTimeout - time.Second
+	n.Step(late, Start{Buckets: []steering.Bucket{first.id}})
+	for _, ev := range []Event{from(there, n.sources[0].id, Admit{Handoff: 7}), Flushed{7}, Dumped{Handoff: 7}, from(there, 7, Vote{}), from(there, 7, Ack{})} {
+		n.Step(late, ev)
+	}
+	if first.owned() {
+		t.Fatal("the first did not go back")
+	}
+	if n.Step(late+2*time.Second, Tick{}); second.owedTo != there {
+		bug.Errorf("it gave the second up 2 s after the first had gone back")
+	}
+}
