@@ -29,6 +29,12 @@ func (s *socket) evict() {
 	}
 }
 
+// IsDelivering is for relay-edge, which must spare such a pair too.
+func (c *Conn) IsDelivering() (is bool) {
+	_ = c.do("read", func(s *socket) { is = s.isDelivering() })
+	return is
+}
+
 // listsAsDelivering asks the kernel only about the few pairs that have begun to end.
 func (s *socket) listsAsDelivering() bool {
 	return s.listener.pairs && s.usable() && s == s.first() && (s.irregular || s.closed) && s.isDelivering()

@@ -44,7 +44,7 @@ func (s *socket) linger() {
 // progress. Time does not count while this process is paused, or the client is silent: it may be this host
 // that is cut off, and TCP has its own timeout. The wait of a Write that a move took over comes on top.
 func (s *socket) awaitEnd() bool {
-	interval := s.listener.config.linger() / 4
+	interval := s.closingClient.within(s.listener.config.linger()) / 4
 	began := time.Now()
 	left, idle, looked := -1, time.Duration(0), began
 	for s.usable() {
@@ -52,10 +52,10 @@ func (s *socket) awaitEnd() bool {
 		if idle, looked = idle+min(now.Sub(looked), interval), now; s.broken == nil && s.ended() {
 			return true
 		}
-		if n := s.undelivered(); n != left || n > 0 && s.unanswered() {
+		if n := s.undelivered(); n != left || n > 0 && (s.unanswered() || s.closingClient != nil && s.isKeptIn()) {
 			left, idle = n, 0
 		}
-		if s.broken != nil || s.discarded && left == 0 || idle-s.patience >= s.idleLimit(left) {
+		if s.broken != nil || s.discarded && left == 0 || idle-s.patience >= s.closingClient.within(s.idleLimit(left)) {
 			s.giveUp(left)
 			return true
 		}
@@ -118,7 +118,9 @@ func (s *socket) awaitDelivery() {
 // giveUp prepares a socket to be closed without leaving an orphan for long. A client gets a reset if it lacks some
 // of its bytes, so that it cannot mistake the rest for the whole, or if some of its own were not read.
 func (s *socket) giveUp(undelivered int) {
-	if undelivered > 0 && s.broken == nil {
+	if c := s.closingClient; c != nil && c.stall > 0 {
+		c.stalled = s.broken == nil && !s.discarded
+	} else if undelivered > 0 && s.broken == nil {
 		s.listener.config.Logger.Warn("relay: reset a closed connection whose client had stopped reading",
 			"client", s.client, "undelivered", undelivered, "total", s.listener.givenUp.Add(1))
 	}

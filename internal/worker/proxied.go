@@ -30,6 +30,7 @@ func (c *Conn) JoinPair() {
 // closeUnpaired is for a proxy's client that has no pair, as after a failed handshake. A reset could overtake TLS's alert.
 func (c *Conn) closeUnpaired() {
 	if s := c.socket; s.listener.pairs && !c.paired && s == s.first() {
+		s.unpaired = true
 		s.setResetOnClose(false)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,7 @@ type Edge struct {
 	backends  pool.Registry
 	pairs     pairs
 	clock     limit.Clock // of idleness
+	lapse     atomic.Pointer[lapse]
 
 	sinceDelivery func(socket) time.Duration // a test cannot make the kernel's own times pass
 	maxHeadTime   time.Duration              // nor would it wait so long
@@ -75,7 +77,8 @@ type listener struct {
 	reporting sync.Once
 	name      string // its Route.Listen
 	endsTLS   bool
-	tally     limit.Tally // under the lock of the edge's pairs
+	tally     limit.Tally        // under the lock of the edge's pairs
+	closing   map[netip.Addr]int // the same. Clients whose pairs have ended, and that are still held
 
 	refusals, failures rate.Sometimes // bound the warnings of limits, and of handshakes
 	badResponses       rate.Sometimes
@@ -152,9 +155,17 @@ func (e *Edge) servingAt(addr net.Addr) (everywhere *listener) {
 
 // routeFor goes by the address that a client has called, since it may have come before a reload that changed the listener's.
 func (l *listener) routeFor(client net.Conn) *route {
+	if r := l.route.Load(); len(r.rules) > 0 {
+		return r
+	}
+	return l.routeAt(client.LocalAddr())
+}
+
+// routeAt returns nil until the listener is served.
+func (l *listener) routeAt(called net.Addr) *route {
 	r := l.route.Load()
-	if len(r.rules) == 0 {
-		if successor := l.edge.servingAt(client.LocalAddr()); successor != nil {
+	if r != nil && len(r.rules) == 0 {
+		if successor := l.edge.servingAt(called); successor != nil {
 			return successor.route.Load()
 		}
 	}
@@ -213,6 +224,11 @@ func (e *Edge) newListener(r Route) (*listener, error) {
 		base.ServePairs()
 	}
 	l := &listener{Listener: ln, edge: e, name: r.Listen, endsTLS: r.TLS != nil, metrics: metricsOf(r.Listen)}
+	if base, ok := worker.Beneath(ln).(interface {
+		OnClosing(func(client, service netip.AddrPort) (time.Duration, func(bool)))
+	}); ok {
+		base.OnClosing(l.countClosing)
+	}
 	l.badResponses.Interval = 10 * time.Second
 	l.refusals.Interval, l.failures.Interval = 10*time.Second, 10*time.Second
 	if r.TLS != nil {

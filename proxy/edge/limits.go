@@ -4,7 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"sync"
+	"net/netip"
 	"time"
 
 	"github.com/tidewater/relay/proxy/edge/limit"
@@ -47,30 +47,47 @@ func (e *Edge) watchIdleness(routes []*route) {
 	})
 }
 
-// endIdle counts no time from before the gateway was last cut off, since a client may have sent unheard.
+// endIdle counts no time in which a peer may have sent unheard; see unheard.go.
 func (e *Edge) endIdle() {
-	sinceLapse := sync.OnceValues(e.SinceLapse)
+	sinceLapse := e.sinceLapse(0)
 	for _, p := range e.pairs.all() {
-		if !p.isOverdue() {
-			continue
-		}
-		if since, lapsed := sinceLapse(); lapsed {
-			p.client.heard.Cap(&e.clock, since)
-		}
+		p.client.heard.Cap(&e.clock, sinceLapse)
 		p.endIfIdle()
 	}
 }
 
-// isOverdue spares a pair that is still dialling.
-func (p *pair) isOverdue() bool {
-	timeout := p.listener.routeFor(p.client.conn).IdleTimeout
-	return timeout != 0 && p.backend.Load() != nil && p.idleFor() >= timeout+limit.Tick
-}
-
+// endIfIdle spares a pair that is still dialling, and one whose client may have left before its stream was passed on.
 func (p *pair) endIfIdle() {
-	if p.noteDelivery(); p.isOverdue() && p.listener.edge.pairs.has(p) {
+	timeout := p.listener.routeFor(p.client.conn).IdleTimeout
+	if timeout == 0 || p.backend.Load() == nil {
+		return
+	}
+	if p.idleFor() >= timeout/2 || p.excuse.since() < 0 {
+		p.lookForCut(timeout)
+	}
+	p.client.heard.Cap(&p.listener.edge.clock, max(0, p.excuse.since()))
+	isOverdue := func() bool { return p.idleFor() >= timeout+limit.Tick }
+	if !isOverdue() {
+		return
+	}
+	if p.noteDelivery(); isOverdue() && !p.client.socket.IsDelivering() && p.listener.edge.pairs.has(p) {
 		p.listener.metrics.idle.Inc()
 		p.end(wasIdle)
+	}
+}
+
+// countClosing is a worker.ClosingFunc. A client that has yet to take its last bytes keeps its place, and its idle timeout.
+func (l *listener) countClosing(client, service netip.AddrPort) (stall time.Duration, done func(stalled bool)) {
+	l.edge.pairs.countClosing(l, client.Addr(), 1)
+	l.metrics.pairs.Inc()
+	if r := l.routeAt(net.TCPAddrFromAddrPort(service)); r != nil {
+		stall = r.IdleTimeout
+	}
+	return stall, func(stalled bool) {
+		l.edge.pairs.countClosing(l, client.Addr(), -1)
+		if l.metrics.pairs.Dec(); stalled {
+			l.metrics.idle.Inc()
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type socket interface {
 	Undelivered() int
 	SinceDelivery() time.Duration
 	Silences() (client, backend time.Duration)
+	Unanswered(within time.Duration) time.Duration
+	IsDelivering() bool
 	CloseWrite() error
 	Reset()
 	ResetOnClose(bool)
@@ -79,6 +81,7 @@ type pair struct {
 	failure     *failure         // nil until a side has failed
 	discarded   bool             // some of the other side's input since
 	marks       atomic.Uint32
+	excuse      excuse
 }
 
 func (l *listener) openPair(client relay.Conn) (relay.Handler, error) {

@@ -42,6 +42,19 @@ func (ps *pairs) remove(p *pair) (had bool) {
 	return had
 }
 
+func (ps *pairs) countClosing(l *listener, client netip.Addr, n int) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if l.closing == nil {
+		l.closing = map[netip.Addr]int{}
+	}
+	client = client.Unmap()
+	if l.closing[client] += n; l.closing[client] == 0 {
+		delete(l.closing, client)
+	}
+	l.tally.Add(client, n)
+}
+
 // admits says whether add would succeed just now.
 func (ps *pairs) admits(l *listener, client net.Conn, limits limit.Limits) error {
 	ps.mu.Lock()
@@ -65,6 +78,9 @@ func (ps *pairs) countSources(l *listener) {
 		return
 	}
 	l.tally = limit.BySource()
+	for client, n := range l.closing {
+		l.tally.Add(client, n)
+	}
 	for p := range ps.set {
 		if p.listener == l {
 			l.tally.Add(addrOf(p.client.conn).Addr(), 1)

@@ -25,6 +25,7 @@ type state struct {
 
 	// These follow the rest, where release 0.2.0 does not look, and are left out if all are zero.
 	idle          time.Duration
+	excuse        time.Duration // what is left of it
 	tally         string
 	passedThrough bool  // by a listener that ends others' TLS
 	rule          Match // that chose the backend
@@ -34,6 +35,7 @@ type state struct {
 const (
 	tagTally = iota + 1
 	tagPassedThrough
+	tagExcuse
 	tagRule
 )
 
@@ -41,6 +43,7 @@ func (p *pair) Save() ([]byte, error) {
 	defer p.release()
 	p.putBackHello()
 	s := state{client: p.client.progress, leg: p.leg.progress, web: p.web, passedThrough: p.isPassedThrough()}
+	s.excuse = p.excuseLeft()
 	if p.tally != nil {
 		s.tally = string(p.tally.Encode())
 	}
@@ -70,6 +73,9 @@ func (p *pair) restore(saved []byte) error {
 	}
 	if p.client.progress, p.leg.progress, p.web = s.client, s.leg, s.web; p.web != nil {
 		p.web.wait.resume(p)
+	}
+	if s.excuse > 0 {
+		p.excuse.extend(s.excuse)
 	}
 	if s.backend == "" {
 		return nil
@@ -117,6 +123,12 @@ func (s state) encode() []byte {
 		sections.Uint(tagRule)
 		sections.Bytes(rule)
 	}
+	if s.excuse > 0 {
+		var left layer.Encoder
+		left.Uint(uint64(s.excuse.Milliseconds()))
+		sections.Uint(tagExcuse)
+		sections.Bytes(left)
+	}
 	if s.idle > 0 || sections != nil {
 		after.Uint(uint64(s.idle.Milliseconds()))
 	}
@@ -132,6 +144,8 @@ func (s *state) decodeSections(after []byte) {
 			s.tally = string(section)
 		case tagPassedThrough:
 			s.passedThrough = true
+		case tagExcuse:
+			s.excuse = time.Duration(layer.NewDecoder(section).Uint(uint64(maxBackoff.Milliseconds()))) * time.Millisecond
 		case tagRule:
 			rule := layer.NewDecoder(section)
 			s.rule = Match{string(rule.Bytes()), string(rule.Bytes()), string(rule.Bytes())}

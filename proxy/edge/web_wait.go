@@ -59,18 +59,29 @@ func (w *wait) stop() {
 	*w = wait{}
 }
 
+func (p *pair) timeFor(what awaited) time.Duration {
+	switch what {
+	case forRequest:
+		return min(maxLegless, cmp.Or(p.listener.routeFor(p.client.conn).IdleTimeout, maxLegless))
+	case forHead:
+		return p.listener.edge.maxHeadTime
+	default:
+		return maxClosing
+	}
+}
+
 func (p *pair) heedWait() error {
 	w := &p.web.wait
 	if p.web.closing {
 		w.begin(forClose, maxClosing, p)
 	} else if p.leg.conn == nil && w.what == forNothing {
-		w.begin(forRequest, min(maxLegless, cmp.Or(p.listener.routeFor(p.client.conn).IdleTimeout, maxLegless)), p)
+		w.begin(forRequest, p.timeFor(forRequest), p)
 	} else if w.what == forNothing {
 		return nil
 	}
-	switch left := w.limit.Left(); {
-	case left > 0:
-		w.timer.Reset(left) // the process may have been paused
+	switch next := p.excuseWait(p.timeFor(w.what)); {
+	case next > 0:
+		w.timer.Reset(next) // the process may have been paused
 		return nil
 	case w.what == forHead:
 		p.refuse(http1.Refusal{Status: http.StatusRequestTimeout, Why: "the head took longer than 30 s"})
