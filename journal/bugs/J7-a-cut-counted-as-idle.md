@@ -23,7 +23,7 @@
 
 We meant to delete the agent's record. It stays for a host that stood still, whose keepalives are answered as soon as it runs again. The agent does not say when its allowance ends, so a pair that leaves during one takes 2 minutes.
 
-The same reading found that the timeout dropped what [J3](J3-evicting-an-ended-stream.md) did: a stream that its client had ended, behind a slow backend. Such a pair is spared.
+The same reading found that the timeout dropped what [J3](J3-evicting-an-ended-stream.md) did: a stream that its client had ended, behind a slow backend. So did `retire`. Both now spare such a pair.
 
 **Tests:** `TestAPeerThatDoesNotAnswerIsNotIdle`, `TestWhatExcusesAPairMovesWithIt`, `TestAWebClientThatDoesNotAnswerKeepsItsTimeForARequest` and `TestAStreamThatItsClientHasEndedIsNotDroppedAsIdle`.
 

@@ -27,9 +27,13 @@ type backend struct {
 type caller struct {
 	opens    int
 	lines    []byte
+	doubts   []doubt
 	left     instant // when a CLOSE or DISCONNECT came, if one did
 	requests []span  // from each request's header until its answer was written
 }
+
+// A doubt is the proxy's word that so many events may be missing at that offset in a caller's lines.
+type doubt struct{ at, events int }
 
 func (r *round) startBackend() {
 	r.backend = &backend{round: r, publisher: newPublisher(r)}
@@ -69,6 +73,9 @@ func (b *backend) serveEvents(w http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
 		return
+	}
+	if events, err := strconv.Atoi(request.Header.Get("Grip-In-Doubt")); err == nil {
+		b.hear(request, func(c *caller) { c.doubts = append(c.doubts, doubt{len(c.lines), events}) })
 	}
 	var answer bytes.Buffer
 	text := func(s string) { fmt.Fprintf(&answer, "TEXT %x\r\n%s\r\n", len(s), s) }

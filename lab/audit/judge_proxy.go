@@ -25,10 +25,27 @@ func (v *verdict) judgeCallers(r *record) {
 			continue
 		}
 		v.expect("X1", heard.opens <= 1, "it was opened %d times: %v", heard.opens, story{r, c})
-		v.expect("X1", bytes.HasPrefix(c.sent.bytes, heard.lines), "the backend got %d bytes that are not what was sent: %v", len(heard.lines), story{r, c})
+		v.expect("X1", heard.follows(c.sent.bytes, 0, heard.doubts), "the backend got %d bytes that are not what was sent: %v", len(heard.lines), story{r, c})
+		v.expect("X1", len(heard.doubts) == 0 || c.err != nil || c.leaves, "the backend was told of a doubt, and its client was not: %v", story{r, c})
 		v.expect("X6", !c.leaves || len(heard.lines) == len(c.sent.bytes), "the backend got only %d bytes: %v", len(heard.lines), story{r, c})
 		v.expect("X1", c.err != nil || c.leaves || heard.left == 0 || heard.left > c.flushed, "the backend was told at %v that it had left: %v", heard.left, story{r, c})
 	}
+}
+
+// follows reports whether c's lines, from that offset on, are the start of sent. They may lack only lines that were declared in doubt.
+func (c *caller) follows(sent []byte, from int, doubts []doubt) bool {
+	if len(doubts) == 0 {
+		return bytes.HasPrefix(sent, c.lines[from:])
+	}
+	d := doubts[0]
+	sent, found := bytes.CutPrefix(sent, c.lines[from:d.at])
+	for missing := 0; found && missing <= d.events; missing++ {
+		if c.follows(sent, d.at, doubts[1:]) {
+			return true
+		}
+		_, sent, found = bytes.Cut(sent, []byte("\n"))
+	}
+	return false
 }
 
 // backendFailed reports whether c ended as the proxy's guide allows: with 502 if it came while

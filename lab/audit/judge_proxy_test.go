@@ -67,3 +67,23 @@ func TestJudgesBehindTheProxy(t *testing.T) {
 		})
 	}
 }
+
+func TestABackendMayLackOnlyWhatWasDeclaredInDoubt(t *testing.T) {
+	const sent = "a\nb\nc\nd\n"
+	for _, tc := range []struct {
+		lines  string
+		doubts []doubt
+		want   bool
+	}{
+		{"a\nd\n", nil, false},
+		{"a\nd\n", []doubt{{2, 2}}, true},
+		{"a\nd\n", []doubt{{2, 1}}, false},
+		{"a\nd\n", []doubt{{0, 2}}, false},
+		{"a\nb\nc\n", []doubt{{4, 1}}, true},
+		{"a\nb\nb\n", []doubt{{4, 1}}, false},
+	} {
+		if c := (caller{lines: []byte(tc.lines)}); c.follows([]byte(sent), 0, tc.doubts) != tc.want {
+			t.Errorf("%+v", tc)
+		}
+	}
+}

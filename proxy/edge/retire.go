@@ -39,7 +39,7 @@ func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) 
 	for ctx.Err() == nil {
 		if retired := retiredIn(routes, entry); len(retired) > 0 {
 			// A pair that reads HTTP may go to another backend while it waits for its turn.
-			isDue := func(p *pair) bool { return retired.has(p) && e.pairs.has(p) }
+			isDue := func(p *pair) bool { return retired.has(p) && e.pairs.has(p) && !p.client.socket.IsDelivering() }
 			for _, p := range e.pairs.all() {
 				if !isDue(p) {
 					continue

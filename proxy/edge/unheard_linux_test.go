@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater/relay/proxy/edge/limit"
+	"github.com/tidewater/relay/proxy/edge/pool"
 )
 
 func reappear(t *testing.T, p peer) {
@@ -84,22 +85,41 @@ func TestAWebClientThatDoesNotAnswerKeepsItsTimeForARequest(t *testing.T) {
 	s.hear(s.accept(), "GET / HTTP/1.1|Host: a|@|")
 }
 
+// endUpload has a client end its stream, of which the backend has yet to take most.
+func (w *world) endUpload(t *testing.T) (client, backend peer, sent []byte) {
+	client, backend, sent = w.dial(), w.accept(), noise(300<<10)
+	check(w, backend.tcp.SetReadBuffer(64<<10))
+	send(w, client, sent)
+	check(w, client.CloseWrite())
+	awaitAcknowledged(t, client)
+	p := w.onlyPair()
+	await(w, "the edge to read it all", func() bool { return !p.client.socket.HasInput() })
+	return client, backend, sent
+}
+
 func TestAStreamThatItsClientHasEndedIsNotDroppedAsIdle(t *testing.T) {
 	w := newWorld(t, kind{})
 	w.route.IdleTimeout = time.Hour
 	w.start().deliveredAgo(2 * time.Hour)
-	client, backend := w.dial(), w.accept()
-	check(t, backend.tcp.SetReadBuffer(64<<10))
-	sent := noise(300 << 10)
-	send(t, client, sent)
-	check(t, client.CloseWrite())
-	awaitAcknowledged(t, client)
+	_, backend, sent := w.endUpload(t)
 	p := w.onlyPair()
-	await(t, "the edge to read it all", func() bool { return !p.client.socket.HasInput() })
 	p.setIdleFor(2 * time.Hour)
 	p.endIfIdle()
 	expect(t, backend, sent)
 	expectEnd(t, backend, io.EOF)
+}
+
+func TestAStreamThatItsClientHasEndedIsNotDroppedByARetirement(t *testing.T) {
+	w := newWorld(t, kind{}).start()
+	client, backend, sent := w.endUpload(t)
+	others := []peer{w.dial(), w.accept()}
+	carries(t, others[0], others[1])
+	w.route.Backends = []pool.Entry{{Address: w.backend.Addr().String(), Retire: 1000}, {Address: listen(t).Addr().String()}}
+	check(t, w.here.edge.Apply([]Route{w.route}))
+	expectEnd(t, others[0], syscall.ECONNRESET)
+	time.Sleep(100 * time.Millisecond) // for the rest of that look
+	expect(t, backend, sent)
+	check(t, client.tcp.Close())
 }
 
 // endUnread ends a pair both ways, while its client has yet to take its last bytes.

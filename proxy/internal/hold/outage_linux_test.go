@@ -1,7 +1,6 @@
 package hold_test
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -15,20 +14,18 @@ func TestAClientThatWaitsForATurnHearsAllThatIsPublished(t *testing.T) {
 	t.Parallel()
 	const count = 12
 	w := newWorld(t, hold.Config{Calls: 1, Timeout: 3 * patience})
-	c, conn := w.dialRaw()
-	w.check(conn.SetReadBuffer(64 << 10))
+	c, _ := w.fallBehind(0)
 	other := w.dial("")
 	other.control(`{"type":"unsubscribe","channel":"news"}`)
 	other.send("wait")
 	w.expectHeard("TEXT wait ada")
 	c.send("question")
 	w.eventually(func() bool { return w.proxies[0].Busy() == 2 })
-	page := func(i int) string { return strconv.Itoa(i) + strings.Repeat(".", 256<<10) }
 	for i := range count {
-		w.publish("news", page(i))
+		w.publish("news", page(i, 128<<10))
 	}
 	for i := range count {
-		if c.read() != page(i) {
+		if c.read() != page(i, 128<<10) {
 			t.Fatalf("message %d is wrong", i)
 		}
 	}
