@@ -56,10 +56,10 @@ func TestALimitRefusesNewClientsAndNoneThatHasMoved(t *testing.T) {
 	}
 }
 
-// deliveredAgo goes with setIdleFor, and comes before the first client.
-func (w *world) deliveredAgo(d time.Duration) {
+// deliveredLongAgo goes with setIdleFor, and comes before the first client.
+func (w *world) deliveredLongAgo() {
 	for _, l := range []*listener{w.here, w.there} {
-		l.edge.sinceDelivery = func(socket) time.Duration { return d }
+		l.edge.sinceDelivery = func(socket) time.Duration { return 2 * time.Hour }
 	}
 }
 
@@ -67,7 +67,7 @@ func TestAMoveDoesNotRestartTheIdleTime(t *testing.T) {
 	// The fake agent passes on the sockets themselves. Those that have sent nothing look as restored ones do: the kernel's times have just begun.
 	t.Run("by the kernel's times", func(t *testing.T) { expectIdleTimeToMove(t, kind{}, func(*world) {}, 1) })
 	t.Run("after messages", func(t *testing.T) {
-		expectIdleTimeToMove(t, kind{client: tls.VersionTLS13}, func(w *world) { w.deliveredAgo(2 * time.Hour) }, 2)
+		expectIdleTimeToMove(t, kind{client: tls.VersionTLS13}, func(w *world) { w.deliveredLongAgo() }, 2)
 	})
 }
 
@@ -147,7 +147,7 @@ func TestAReaderThatHasJustBeenSentItsLastByteIsNotIdle(t *testing.T) {
 func TestIdleTimeCountsOnlySinceTheGatewayWasCutOff(t *testing.T) {
 	w := newWorld(t, kind{})
 	w.route.IdleTimeout = time.Hour
-	w.start().deliveredAgo(2 * time.Hour)
+	w.start().deliveredLongAgo()
 	client, backend := w.dial(), w.accept()
 	e := w.here.edge
 	look := func(sinceLapse time.Duration) {

@@ -61,7 +61,7 @@ func TestWhatExcusesAPairMovesWithIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, kind{})
 			w.route.IdleTimeout = time.Hour
-			w.start().deliveredAgo(2 * time.Hour)
+			w.start().deliveredLongAgo()
 			client, backend := w.dial(), w.accept()
 			carries(t, client, backend)
 			excuse(w)
@@ -100,7 +100,7 @@ func (w *world) endUpload(t *testing.T) (client, backend peer, sent []byte) {
 func TestAStreamThatItsClientHasEndedIsNotDroppedAsIdle(t *testing.T) {
 	w := newWorld(t, kind{})
 	w.route.IdleTimeout = time.Hour
-	w.start().deliveredAgo(2 * time.Hour)
+	w.start().deliveredLongAgo()
 	_, backend, sent := w.endUpload(t)
 	p := w.onlyPair()
 	p.setIdleFor(2 * time.Hour)
