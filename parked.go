@@ -28,7 +28,8 @@ type Handler interface {
 	// It may wait, for another service for instance, and only its own connection
 	// waits with it. It returns nil, or Read's ErrWouldBlock or ErrMoving, to stay
 	// parked. Any other error closes the connection, once the backlog has been sent.
-	// If it has just moved here and has been neither read nor written, that fails the drain, unless it is io.EOF or net.ErrClosed.
+	// If it has just moved here and has been neither read nor written, that fails the drain.
+	// io.EOF and net.ErrClosed do so only if most arrivals end that way.
 	Ready() error
 
 	// Save returns the state that travels, and the connection is then handed off.
@@ -64,11 +65,17 @@ func (p *parkedConn) open(open func(Conn) (Handler, error)) (opened bool) {
 	p.opening.Lock()
 	defer p.opening.Unlock()
 	defer p.endIfPanicking()
+	base := baseOf(p.conn)
+	arrives := base != nil && p.conn.Resumed() && base.AwaitTakeUp()
 	p.conn.Park(p.wake)
 	handler, err := open(p.conn)
 	if err != nil {
 		slog.Warn("relay: closing a connection that could not be opened", "client", p.conn.RemoteAddr(), "error", err)
-		failedToResume(p.conn, err)
+		if arrives {
+			base.Abandon(err) // whatever open has written, and even if it has closed the connection
+		} else {
+			failedToResume(p.conn, err)
+		}
 		p.end()
 		return false
 	}
@@ -113,11 +120,12 @@ func (p *parkedConn) ready(first bool) {
 
 // judgeArrival tells the move that brought the connection what came of its first Ready.
 func (p *parkedConn) judgeArrival(err error, goesOn bool) {
+	finished := errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed)
 	switch base := baseOf(p.conn); {
-	case errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed):
-		p.conn.Stay() // it has finished
+	case base == nil && finished:
+		p.conn.Stay()
 	case base == nil:
-	case goesOn:
+	case goesOn || finished:
 		base.TakeUp()
 	default:
 		base.AbandonIfUntried(err)

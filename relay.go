@@ -157,6 +157,6 @@ type Listener interface {
 	// connection to the other workers on this host, or to other gateways if it has none. Keep calling Accept
 	// meanwhile, for those that come back. Once the last has gone or ended,
 	// Retire returns, the listener is closed, and the process may exit. It begins with one connection, and
-	// speeds up as they are served. It fails if another worker on this host ended one, or never said that it serves it.
+	// speeds up as they are served. It fails if another worker ended one, or never said that it serves it.
 	Retire(ctx context.Context) error
 }

@@ -33,8 +33,10 @@ func (c *Conn) Resumed() bool           { return false }
 func (c *Conn) State() []byte           { return nil }
 func (c *Conn) Moving() <-chan struct{} { return nil }
 func (c *Conn) Pin(string)              {}
+func (c *Conn) Abandon(error)           {}
 func (c *Conn) AbandonIfUntried(error)  {}
 func (c *Conn) AbandonIfResuming(error) {}
+func (c *Conn) AwaitTakeUp() bool       { return false }
 func (c *Conn) TakeUp()                 {}
 func (c *Conn) Stay() func()            { return func() {} }
 

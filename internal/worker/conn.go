@@ -122,7 +122,7 @@ func (c *Conn) Handoff(state []byte) error {
 
 // giveUp leaves the socket with all that is to travel.
 func (c *Conn) giveUp(state []byte) {
-	c.handedOff, c.socket.saved = true, state
+	c.handedOff, c.socket.saved, c.socket.resumedAt = true, state, 0
 	if !c.socket.writeClosed {
 		c.takeOverWrite()
 	}

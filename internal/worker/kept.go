@@ -16,7 +16,7 @@ func (l *Listener) reportKept(y *workerlink.Yield) {
 	for _, s := range l.held() {
 		s.mu.Lock()
 		reason := s.keptBecause(stayedSince)
-		if s.isResuming() {
+		if s.standing() == resuming {
 			m.GetDeclined().Resuming++
 		}
 		if s.listsAsDelivering() {

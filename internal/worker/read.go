@@ -27,7 +27,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	defer c.readTurn.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.tried = true; len(p) > 0 {
+	if c.tried = true; len(p) > 0 && !c.spent() {
 		s.resumedAt = 0
 		defer func() { c.readLast = true }()
 	}

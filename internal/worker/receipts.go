@@ -6,37 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// A move goes only as fast as its connections are known to be served. A worker that has been given some
-// says when it has taken them up, and one that retires hears what became of its own.
-
-// aGlance is how long a handler that watches for a move, and does nothing else, has to give its connection up.
-// It would otherwise hold each step of a move for aMoment.
-const aGlance = 100 * time.Millisecond
-
-// reportArrived says how many of the sockets have yet to be taken up.
-func (l *Listener) reportArrived(y *workerlink.Yield) {
-	m := declinedMessage(y)
-	for _, cookie := range y.GetArrived() {
-		if s := l.lookup(cookie); s != nil && s.holdsUpReceipt() {
-			m.GetDeclined().Resuming++
-		}
-	}
-	l.send(m)
-}
-
-// holdsUpReceipt takes mu.
-func (s *socket) holdsUpReceipt() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.conn
-	watches := c != nil && c.resuming == 0 && c.moving != nil
-	return s.isResuming() && (!watches || time.Since(processStart)-s.resumedAt < aGlance)
-}
+// A worker that retires hears what became of the sockets that it passed on, here or on another host.
 
 // receipts is what has become of the sockets that a listener has passed to other workers. Its mu guards them.
 type receipts struct {

@@ -19,7 +19,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	defer c.writeTurn.Unlock()
 	c.socket.mu.Lock()
 	defer c.socket.mu.Unlock()
-	c.readLast, c.socket.resumedAt = c.readLast && c.hurried, 0 // last words are no answer
+	if !c.hurried && !c.spent() { // last words are no answer
+		c.readLast, c.socket.resumedAt = false, 0
+	}
 	if c.waker != nil {
 		if err := c.writeNow(p); err != nil {
 			return 0, c.opError("write", err)
@@ -173,6 +175,7 @@ func (s *socket) flushInBackground() {
 func (c *Conn) CloseWrite() error {
 	return c.do("close", func(s *socket) {
 		c.quit = c.quit || c.closesForMove() && s.tcpInfo().State == unix.BPF_TCP_ESTABLISHED
+		c.noteClosing()
 		s.writeClosed = true
 		s.out.interrupt()
 		s.flush()

@@ -145,6 +145,7 @@ type Message struct {
 	//	*Message_Dial
 	//	*Message_Check
 	//	*Message_Report
+	//	*Message_Closing
 	//	*Message_Rejected
 	//	*Message_Yield
 	//	*Message_Adopt
@@ -325,6 +326,15 @@ func (x *Message) GetReport() *Report {
 	return nil
 }
 
+func (x *Message) GetClosing() *Closing {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Closing); ok {
+			return x.Closing
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRejected() *Rejected {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Rejected); ok {
@@ -494,6 +504,10 @@ type Message_Report struct {
 	Report *Report `protobuf:"bytes,40,opt,name=report,proto3,oneof"`
 }
 
+type Message_Closing struct {
+	Closing *Closing `protobuf:"bytes,41,opt,name=closing,proto3,oneof"`
+}
+
 type Message_Rejected struct {
 	// From the agent.
 	Rejected *Rejected `protobuf:"bytes,16,opt,name=rejected,proto3,oneof"`
@@ -571,6 +585,8 @@ func (*Message_Dial) isMessage_Body() {}
 func (*Message_Check) isMessage_Body() {}
 
 func (*Message_Report) isMessage_Body() {}
+
+func (*Message_Closing) isMessage_Body() {}
 
 func (*Message_Rejected) isMessage_Body() {}
 
@@ -754,6 +770,7 @@ type Vips struct {
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"` // none means all
 	Dials         bool                   `protobuf:"varint,2,opt,name=dials,proto3" json:"dials,omitempty"`        // the agent understands Dial
 	Reports       bool                   `protobuf:"varint,3,opt,name=reports,proto3" json:"reports,omitempty"`    // and Report
+	Closings      bool                   `protobuf:"varint,4,opt,name=closings,proto3" json:"closings,omitempty"`  // and Closing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +822,13 @@ func (x *Vips) GetDials() bool {
 func (x *Vips) GetReports() bool {
 	if x != nil {
 		return x.Reports
+	}
+	return false
+}
+
+func (x *Vips) GetClosings() bool {
+	if x != nil {
+		return x.Closings
 	}
 	return false
 }
@@ -1481,6 +1505,62 @@ func (x *Checked) GetSinceLapse() int64 {
 	return 0
 }
 
+// Closing says that the application has closed a socket, or its own half of it. Closed may come much later.
+// It may be left out for a socket that was accepted here less than a second ago.
+type Closing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Socket uint64                 `protobuf:"varint,1,opt,name=socket,proto3" json:"socket,omitempty"`
+	// It has just moved here, and nothing says that it had finished: its client is still there, it
+	// came with no output left over, and the application did not say that it ends it on purpose.
+	Dropped       bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closing) Reset() {
+	*x = Closing{}
+	mi := &file_worker_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closing) ProtoMessage() {}
+
+func (x *Closing) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closing.ProtoReflect.Descriptor instead.
+func (*Closing) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Closing) GetSocket() uint64 {
+	if x != nil {
+		return x.Socket
+	}
+	return 0
+}
+
+func (x *Closing) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
 // Closed reports that the worker closed a socket of its own accord.
 type Closed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1491,7 +1571,7 @@ type Closed struct {
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1583,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[13]
+	mi := &file_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1596,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{13}
+	return file_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Closed) GetSocket() uint64 {
@@ -1544,7 +1624,7 @@ type Yield struct {
 	Patient bool `protobuf:"varint,6,opt,name=patient,proto3" json:"patient,omitempty"`
 	// That time is up. A worker that closes a handshake for it says so first: see Declined.given_up.
 	Overdue bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// With list_kept: the agent needs only Declined.resuming, and only of these sockets. They have just been resumed.
+	// With list_kept: the agent needs only Declined.resuming and waiting, and only of these sockets. They have just been resumed.
 	Arrived       []uint64 `protobuf:"varint,10,rep,packed,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1552,7 +1632,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1644,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[14]
+	mi := &file_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1657,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{14}
+	return file_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Yield) GetHandoff() uint64 {
@@ -1649,7 +1729,7 @@ type Yielded struct {
 
 func (x *Yielded) Reset() {
 	*x = Yielded{}
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1741,7 @@ func (x *Yielded) String() string {
 func (*Yielded) ProtoMessage() {}
 
 func (x *Yielded) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[15]
+	mi := &file_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1754,7 @@ func (x *Yielded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yielded.ProtoReflect.Descriptor instead.
 func (*Yielded) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{15}
+	return file_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Yielded) GetHandoff() uint64 {
@@ -1718,7 +1798,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1810,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[16]
+	mi := &file_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1823,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{16}
+	return file_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Adopt) GetHandoff() uint64 {
@@ -1805,7 +1885,7 @@ type Adopted struct {
 
 func (x *Adopted) Reset() {
 	*x = Adopted{}
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1897,7 @@ func (x *Adopted) String() string {
 func (*Adopted) ProtoMessage() {}
 
 func (x *Adopted) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[17]
+	mi := &file_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1910,7 @@ func (x *Adopted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopted.ProtoReflect.Descriptor instead.
 func (*Adopted) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{17}
+	return file_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Adopted) GetHandoff() uint64 {
@@ -1855,6 +1935,7 @@ type Declined struct {
 	Kept          []*Kept                `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
 	Resuming      uint32                 `protobuf:"varint,5,opt,name=resuming,proto3" json:"resuming,omitempty"`              // with kept: how many sockets have just been resumed, and may yet be Abandoned
 	GivenUp       bool                   `protobuf:"varint,6,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // with handoff 0, after an overdue Yield: the socket's handshake is about to be closed
+	Waiting       uint32                 `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`                // with resuming: how many others have handlers that have done nothing but wait for a move
 	Delivering    []uint64               `protobuf:"varint,20,rep,packed,name=delivering,proto3" json:"delivering,omitempty"`  // with kept: the pairs whose client has ended its stream, and whose backend has yet to take all of that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1862,7 +1943,7 @@ type Declined struct {
 
 func (x *Declined) Reset() {
 	*x = Declined{}
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1955,7 @@ func (x *Declined) String() string {
 func (*Declined) ProtoMessage() {}
 
 func (x *Declined) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[18]
+	mi := &file_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1968,7 @@ func (x *Declined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declined.ProtoReflect.Descriptor instead.
 func (*Declined) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{18}
+	return file_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Declined) GetHandoff() uint64 {
@@ -1932,6 +2013,13 @@ func (x *Declined) GetGivenUp() bool {
 	return false
 }
 
+func (x *Declined) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
 func (x *Declined) GetDelivering() []uint64 {
 	if x != nil {
 		return x.Delivering
@@ -1951,7 +2039,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2051,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[19]
+	mi := &file_worker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2064,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{19}
+	return file_worker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Kept) GetReason() string {
@@ -2011,7 +2099,7 @@ type Available struct {
 
 func (x *Available) Reset() {
 	*x = Available{}
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2111,7 @@ func (x *Available) String() string {
 func (*Available) ProtoMessage() {}
 
 func (x *Available) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[20]
+	mi := &file_worker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2124,7 @@ func (x *Available) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Available.ProtoReflect.Descriptor instead.
 func (*Available) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{20}
+	return file_worker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Available) GetSocket() uint64 {
@@ -2059,7 +2147,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2159,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[21]
+	mi := &file_worker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2172,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{21}
+	return file_worker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Abandoned) GetSocket() uint64 {
@@ -2113,7 +2201,7 @@ type Suspended struct {
 
 func (x *Suspended) Reset() {
 	*x = Suspended{}
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2213,7 @@ func (x *Suspended) String() string {
 func (*Suspended) ProtoMessage() {}
 
 func (x *Suspended) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[22]
+	mi := &file_worker_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2226,7 @@ func (x *Suspended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspended.ProtoReflect.Descriptor instead.
 func (*Suspended) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{22}
+	return file_worker_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Suspended) GetHandoff() uint64 {
@@ -2176,7 +2264,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2276,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[23]
+	mi := &file_worker_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2289,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{23}
+	return file_worker_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resume) GetHandoff() uint64 {
@@ -2231,14 +2319,14 @@ type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Socket        uint64                 `protobuf:"varint,2,opt,name=socket,proto3" json:"socket,omitempty"`
-	Receipt       bool                   `protobuf:"varint,3,opt,name=receipt,proto3" json:"receipt,omitempty"` // another worker on this host has it, and a Receipt for the handoff will follow on this link
+	Receipt       bool                   `protobuf:"varint,3,opt,name=receipt,proto3" json:"receipt,omitempty"` // its worker is retiring, and a Receipt for the handoff will follow on this link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2338,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[24]
+	mi := &file_worker_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2351,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{24}
+	return file_worker_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Release) GetHandoff() uint64 {
@@ -2287,13 +2375,13 @@ func (x *Release) GetReceipt() bool {
 	return false
 }
 
-// Receipt says what became of the sockets that one handoff passed to other workers on this host. Those that it
+// Receipt says what became of the sockets that one handoff passed to other workers. Those that it
 // does not count are being served. Another follows for each that ends a moment later.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Handoff       uint64                 `protobuf:"varint,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	Ended         uint32                 `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`             // their new worker could not carry on with them
-	Unconfirmed   uint32                 `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // it went away first
+	Unconfirmed   uint32                 `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // none has said that it serves them
 	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2301,7 +2389,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2401,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[25]
+	mi := &file_worker_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2414,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{25}
+	return file_worker_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Receipt) GetHandoff() uint64 {
@@ -2367,7 +2455,7 @@ type Draining struct {
 
 func (x *Draining) Reset() {
 	*x = Draining{}
-	mi := &file_worker_proto_msgTypes[26]
+	mi := &file_worker_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2467,7 @@ func (x *Draining) String() string {
 func (*Draining) ProtoMessage() {}
 
 func (x *Draining) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[26]
+	mi := &file_worker_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2480,7 @@ func (x *Draining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draining.ProtoReflect.Descriptor instead.
 func (*Draining) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{26}
+	return file_worker_proto_rawDescGZIP(), []int{27}
 }
 
 // Evict goes only to a worker that has said pairs. A drain that may end what cannot move is waiting for
@@ -2406,7 +2494,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_worker_proto_msgTypes[27]
+	mi := &file_worker_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2506,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[27]
+	mi := &file_worker_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2519,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{27}
+	return file_worker_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Evict) GetSocket() uint64 {
@@ -2451,7 +2539,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_worker_proto_msgTypes[28]
+	mi := &file_worker_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2551,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[28]
+	mi := &file_worker_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2564,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{28}
+	return file_worker_proto_rawDescGZIP(), []int{29}
 }
 
 // Cargo is what travels with a connection besides the kernel's state. Only
@@ -2509,7 +2597,7 @@ type Cargo struct {
 
 func (x *Cargo) Reset() {
 	*x = Cargo{}
-	mi := &file_worker_proto_msgTypes[29]
+	mi := &file_worker_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2609,7 @@ func (x *Cargo) String() string {
 func (*Cargo) ProtoMessage() {}
 
 func (x *Cargo) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[29]
+	mi := &file_worker_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2622,7 @@ func (x *Cargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cargo.ProtoReflect.Descriptor instead.
 func (*Cargo) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{29}
+	return file_worker_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Cargo) GetState() []byte {
@@ -2639,7 +2727,7 @@ var File_worker_proto protoreflect.FileDescriptor
 
 const file_worker_proto_rawDesc = "" +
 	"\n" +
-	"\fworker.proto\x12\frelay.worker\"\x8c\n" +
+	"\fworker.proto\x12\frelay.worker\"\xbf\n" +
 	"\n" +
 	"\aMessage\x12+\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.relay.worker.HelloH\x00R\x05hello\x12.\n" +
@@ -2656,7 +2744,8 @@ const file_worker_proto_rawDesc = "" +
 	"\tabandoned\x18\v \x01(\v2\x17.relay.worker.AbandonedH\x00R\tabandoned\x12(\n" +
 	"\x04dial\x18\x0f \x01(\v2\x12.relay.worker.DialH\x00R\x04dial\x12+\n" +
 	"\x05check\x18\x19 \x01(\v2\x13.relay.worker.CheckH\x00R\x05check\x12.\n" +
-	"\x06report\x18( \x01(\v2\x14.relay.worker.ReportH\x00R\x06report\x124\n" +
+	"\x06report\x18( \x01(\v2\x14.relay.worker.ReportH\x00R\x06report\x121\n" +
+	"\aclosing\x18) \x01(\v2\x15.relay.worker.ClosingH\x00R\aclosing\x124\n" +
 	"\brejected\x18\x10 \x01(\v2\x16.relay.worker.RejectedH\x00R\brejected\x12+\n" +
 	"\x05yield\x18\x11 \x01(\v2\x13.relay.worker.YieldH\x00R\x05yield\x12+\n" +
 	"\x05adopt\x18\x12 \x01(\v2\x13.relay.worker.AdoptH\x00R\x05adopt\x12.\n" +
@@ -2686,11 +2775,12 @@ const file_worker_proto_rawDesc = "" +
 	"\x05pairs\x18\n" +
 	" \x01(\bR\x05pairs\x12%\n" +
 	"\x0ewants_receipts\x18\x0f \x01(\bR\rwantsReceipts\x12\x18\n" +
-	"\abatches\x18\x10 \x01(\bR\abatches\"T\n" +
+	"\abatches\x18\x10 \x01(\bR\abatches\"p\n" +
 	"\x04Vips\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05dials\x18\x02 \x01(\bR\x05dials\x12\x18\n" +
-	"\areports\x18\x03 \x01(\bR\areports\"Y\n" +
+	"\areports\x18\x03 \x01(\bR\areports\x12\x1a\n" +
+	"\bclosings\x18\x04 \x01(\bR\bclosings\"Y\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\tR\x06listen\x127\n" +
 	"\bbackends\x18\x02 \x03(\v2\x1b.relay.worker.BackendReportR\bbackends\"\xed\x01\n" +
@@ -2751,7 +2841,10 @@ const file_worker_proto_rawDesc = "" +
 	"\tforbidden\x18\x01 \x03(\tR\tforbidden\x12$\n" +
 	"\vsince_lapse\x18\x02 \x01(\x03H\x00R\n" +
 	"sinceLapse\x88\x01\x01B\x0e\n" +
-	"\f_since_lapse\" \n" +
+	"\f_since_lapse\";\n" +
+	"\aClosing\x12\x16\n" +
+	"\x06socket\x18\x01 \x01(\x04R\x06socket\x12\x18\n" +
+	"\adropped\x18\x02 \x01(\bR\adropped\" \n" +
 	"\x06Closed\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\"\xe1\x01\n" +
 	"\x05Yield\x12\x18\n" +
@@ -2779,14 +2872,15 @@ const file_worker_proto_rawDesc = "" +
 	"\rgroup_service\x18\a \x01(\tR\fgroupService\";\n" +
 	"\aAdopted\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
-	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\xd3\x01\n" +
+	"\x06socket\x18\x02 \x01(\x04R\x06socket\"\xed\x01\n" +
 	"\bDeclined\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x04R\ahandoff\x12\x16\n" +
 	"\x06socket\x18\x02 \x01(\x04R\x06socket\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
 	"\x04kept\x18\x04 \x03(\v2\x12.relay.worker.KeptR\x04kept\x12\x1a\n" +
 	"\bresuming\x18\x05 \x01(\rR\bresuming\x12\x19\n" +
-	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\x12\x1e\n" +
+	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\x12\x18\n" +
+	"\awaiting\x18\a \x01(\rR\awaiting\x12\x1e\n" +
 	"\n" +
 	"delivering\x18\x14 \x03(\x04R\n" +
 	"delivering\"Q\n" +
@@ -2852,7 +2946,7 @@ func file_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_worker_proto_goTypes = []any{
 	(BackendReport_Health)(0), // 0: relay.worker.BackendReport.Health
 	(Dialed_Refusal)(0),       // 1: relay.worker.Dialed.Refusal
@@ -2869,65 +2963,67 @@ var file_worker_proto_goTypes = []any{
 	(*Dialed)(nil),            // 12: relay.worker.Dialed
 	(*Check)(nil),             // 13: relay.worker.Check
 	(*Checked)(nil),           // 14: relay.worker.Checked
-	(*Closed)(nil),            // 15: relay.worker.Closed
-	(*Yield)(nil),             // 16: relay.worker.Yield
-	(*Yielded)(nil),           // 17: relay.worker.Yielded
-	(*Adopt)(nil),             // 18: relay.worker.Adopt
-	(*Adopted)(nil),           // 19: relay.worker.Adopted
-	(*Declined)(nil),          // 20: relay.worker.Declined
-	(*Kept)(nil),              // 21: relay.worker.Kept
-	(*Available)(nil),         // 22: relay.worker.Available
-	(*Abandoned)(nil),         // 23: relay.worker.Abandoned
-	(*Suspended)(nil),         // 24: relay.worker.Suspended
-	(*Resume)(nil),            // 25: relay.worker.Resume
-	(*Release)(nil),           // 26: relay.worker.Release
-	(*Receipt)(nil),           // 27: relay.worker.Receipt
-	(*Draining)(nil),          // 28: relay.worker.Draining
-	(*Evict)(nil),             // 29: relay.worker.Evict
-	(*Retire)(nil),            // 30: relay.worker.Retire
-	(*Cargo)(nil),             // 31: relay.worker.Cargo
+	(*Closing)(nil),           // 15: relay.worker.Closing
+	(*Closed)(nil),            // 16: relay.worker.Closed
+	(*Yield)(nil),             // 17: relay.worker.Yield
+	(*Yielded)(nil),           // 18: relay.worker.Yielded
+	(*Adopt)(nil),             // 19: relay.worker.Adopt
+	(*Adopted)(nil),           // 20: relay.worker.Adopted
+	(*Declined)(nil),          // 21: relay.worker.Declined
+	(*Kept)(nil),              // 22: relay.worker.Kept
+	(*Available)(nil),         // 23: relay.worker.Available
+	(*Abandoned)(nil),         // 24: relay.worker.Abandoned
+	(*Suspended)(nil),         // 25: relay.worker.Suspended
+	(*Resume)(nil),            // 26: relay.worker.Resume
+	(*Release)(nil),           // 27: relay.worker.Release
+	(*Receipt)(nil),           // 28: relay.worker.Receipt
+	(*Draining)(nil),          // 29: relay.worker.Draining
+	(*Evict)(nil),             // 30: relay.worker.Evict
+	(*Retire)(nil),            // 31: relay.worker.Retire
+	(*Cargo)(nil),             // 32: relay.worker.Cargo
 }
 var file_worker_proto_depIdxs = []int32{
 	3,  // 0: relay.worker.Message.hello:type_name -> relay.worker.Hello
 	9,  // 1: relay.worker.Message.opened:type_name -> relay.worker.Opened
-	15, // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
-	24, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
+	16, // 2: relay.worker.Message.closed:type_name -> relay.worker.Closed
+	25, // 3: relay.worker.Message.suspended:type_name -> relay.worker.Suspended
 	7,  // 4: relay.worker.Message.ready:type_name -> relay.worker.Ready
-	17, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
-	19, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
-	20, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
-	30, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
-	22, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
-	23, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
+	18, // 5: relay.worker.Message.yielded:type_name -> relay.worker.Yielded
+	20, // 6: relay.worker.Message.adopted:type_name -> relay.worker.Adopted
+	21, // 7: relay.worker.Message.declined:type_name -> relay.worker.Declined
+	31, // 8: relay.worker.Message.retire:type_name -> relay.worker.Retire
+	23, // 9: relay.worker.Message.available:type_name -> relay.worker.Available
+	24, // 10: relay.worker.Message.abandoned:type_name -> relay.worker.Abandoned
 	11, // 11: relay.worker.Message.dial:type_name -> relay.worker.Dial
 	13, // 12: relay.worker.Message.check:type_name -> relay.worker.Check
 	5,  // 13: relay.worker.Message.report:type_name -> relay.worker.Report
-	8,  // 14: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
-	16, // 15: relay.worker.Message.yield:type_name -> relay.worker.Yield
-	18, // 16: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
-	25, // 17: relay.worker.Message.resume:type_name -> relay.worker.Resume
-	26, // 18: relay.worker.Message.release:type_name -> relay.worker.Release
-	28, // 19: relay.worker.Message.draining:type_name -> relay.worker.Draining
-	4,  // 20: relay.worker.Message.vips:type_name -> relay.worker.Vips
-	12, // 21: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
-	14, // 22: relay.worker.Message.checked:type_name -> relay.worker.Checked
-	29, // 23: relay.worker.Message.evict:type_name -> relay.worker.Evict
-	27, // 24: relay.worker.Message.receipt:type_name -> relay.worker.Receipt
-	10, // 25: relay.worker.Message.leg:type_name -> relay.worker.Leg
-	6,  // 26: relay.worker.Report.backends:type_name -> relay.worker.BackendReport
-	0,  // 27: relay.worker.BackendReport.health:type_name -> relay.worker.BackendReport.Health
-	10, // 28: relay.worker.Opened.legs:type_name -> relay.worker.Leg
-	31, // 29: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
-	10, // 30: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
-	1,  // 31: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
-	31, // 32: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
-	31, // 33: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
-	21, // 34: relay.worker.Declined.kept:type_name -> relay.worker.Kept
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	15, // 14: relay.worker.Message.closing:type_name -> relay.worker.Closing
+	8,  // 15: relay.worker.Message.rejected:type_name -> relay.worker.Rejected
+	17, // 16: relay.worker.Message.yield:type_name -> relay.worker.Yield
+	19, // 17: relay.worker.Message.adopt:type_name -> relay.worker.Adopt
+	26, // 18: relay.worker.Message.resume:type_name -> relay.worker.Resume
+	27, // 19: relay.worker.Message.release:type_name -> relay.worker.Release
+	29, // 20: relay.worker.Message.draining:type_name -> relay.worker.Draining
+	4,  // 21: relay.worker.Message.vips:type_name -> relay.worker.Vips
+	12, // 22: relay.worker.Message.dialed:type_name -> relay.worker.Dialed
+	14, // 23: relay.worker.Message.checked:type_name -> relay.worker.Checked
+	30, // 24: relay.worker.Message.evict:type_name -> relay.worker.Evict
+	28, // 25: relay.worker.Message.receipt:type_name -> relay.worker.Receipt
+	10, // 26: relay.worker.Message.leg:type_name -> relay.worker.Leg
+	6,  // 27: relay.worker.Report.backends:type_name -> relay.worker.BackendReport
+	0,  // 28: relay.worker.BackendReport.health:type_name -> relay.worker.BackendReport.Health
+	10, // 29: relay.worker.Opened.legs:type_name -> relay.worker.Leg
+	32, // 30: relay.worker.Leg.cargo:type_name -> relay.worker.Cargo
+	10, // 31: relay.worker.Dialed.leg:type_name -> relay.worker.Leg
+	1,  // 32: relay.worker.Dialed.refusal:type_name -> relay.worker.Dialed.Refusal
+	32, // 33: relay.worker.Yielded.cargo:type_name -> relay.worker.Cargo
+	32, // 34: relay.worker.Adopt.cargo:type_name -> relay.worker.Cargo
+	22, // 35: relay.worker.Declined.kept:type_name -> relay.worker.Kept
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -2950,6 +3046,7 @@ func file_worker_proto_init() {
 		(*Message_Dial)(nil),
 		(*Message_Check)(nil),
 		(*Message_Report)(nil),
+		(*Message_Closing)(nil),
 		(*Message_Rejected)(nil),
 		(*Message_Yield)(nil),
 		(*Message_Adopt)(nil),
@@ -2965,14 +3062,14 @@ func file_worker_proto_init() {
 	}
 	file_worker_proto_msgTypes[5].OneofWrappers = []any{}
 	file_worker_proto_msgTypes[12].OneofWrappers = []any{}
-	file_worker_proto_msgTypes[29].OneofWrappers = []any{}
+	file_worker_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -272,6 +272,8 @@ func (a *agent) perform(action handoff.Action) {
 		a.dialed(do)
 	case handoff.Poll:
 		a.links[do.Worker].tell(nil, func(w *worker) { w.yield(handoff.Loan{Handoff: do.ID, Worker: do.Worker}, false) })
+	case handoff.Ask:
+		a.ask(do)
 	case handoff.PassReceipt: // no simulated worker waits for one
 	case handoff.Survey:
 		a.step(handoff.Surveyed{Beacons: a.beacons()})

@@ -72,6 +72,27 @@ func (h *host) tunnel(to netip.Addr, p packet) {
 	})
 }
 
+// ask is a call, whose question and answer may each be lost.
+func (a *agent) ask(q handoff.Ask) {
+	to := a.machineAt(q.Target)
+	if a.now < a.peersUntil || a.now < to.peersUntil {
+		return
+	}
+	a.carry(a.messages, func() {
+		if to.current == nil {
+			return
+		}
+		target, audit := to.current.agent, &handoff.Audit{Source: a.self.Addr, Questions: q.Questions}
+		target.do(func() {
+			audit.Absent = len(target.node.Unlinked(target.beacons())) > 0
+			target.step(audit)
+			target.do(func() {
+				a.carry(a.messages, func() { a.post(handoff.Stated{Target: q.Target, Statement: audit.Statement}) })
+			})
+		})
+	})
+}
+
 func (a *agent) send(m handoff.Message) {
 	to := a.machineAt(m.To.Addr)
 	cut := a.now < a.peersUntil || a.now < to.peersUntil

@@ -33,22 +33,21 @@ func startAltered(t *testing.T, f *labtest.Fleet, gateway, alteration string) *e
 	return cmd
 }
 
-// oneClientOnGw1 returns gw1's worker too.
-func oneClientOnGw1(t *testing.T, onSource, onTarget string) (*labtest.Fleet, *exec.Cmd, *net.TCPConn) {
+// oneClientOnGw1 returns the workers of gw1 and gw2 too.
+func oneClientOnGw1(t *testing.T, onSource, onTarget string) (_ *labtest.Fleet, source, target *exec.Cmd, _ *net.TCPConn) {
 	f := labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1})
 	f.MustRelay("drain", "gw2")
 	f.MustRelay("undrain", "gw2")
-	source := startAltered(t, f, "gw1", onSource)
-	startAltered(t, f, "gw2", onTarget)
+	source, target = startAltered(t, f, "gw1", onSource), startAltered(t, f, "gw2", onTarget)
 	c, err := f.DialFrom(t.Context(), "client1", netip.AddrPortFrom(f.MustStatus().VIP4, 7100).String())
 	check(t, err)
 	t.Cleanup(func() { c.Close() })
 	(&lineClient{t, c, bufio.NewReader(c)}).exchange("one\n", "1 one\n")
-	return f, source, c.(*net.TCPConn)
+	return f, source, target, c.(*net.TCPConn)
 }
 
 func TestADrainWaitsForAWorkerThatHasNoBeacon(t *testing.T) {
-	f, worker, client := oneClientOnGw1(t, "w.beacon.close(); w.name = ''", "")
+	f, worker, _, client := oneClientOnGw1(t, "w.beacon.close(); w.name = ''", "")
 	check(t, worker.Process.Signal(syscall.SIGSTOP))
 	_, err := syscall.Wait4(worker.Process.Pid, nil, syscall.WUNTRACED, nil)
 	check(t, err)
@@ -68,8 +67,23 @@ func TestADrainWaitsForAWorkerThatHasNoBeacon(t *testing.T) {
 }
 
 func TestAWorkerThatDiesOfWhatArrivesFailsTheDrain(t *testing.T) {
-	f, _, _ := oneClientOnGw1(t, "", "w.on_resume = lambda m: sys.exit(1)")
+	f, _, _, _ := oneClientOnGw1(t, "", "w.on_resume = lambda m: sys.exit(1)")
 	if r := f.Relay("drain", "gw1"); r.Code != 1 || !strings.Contains(r.Stderr, "exited just after connections had moved to it") {
+		t.Fatalf("the drain exited with %d: %s", r.Code, r.Stderr)
+	}
+}
+
+func TestANewAgentDoesNotVouchForWhatItsWorkerLost(t *testing.T) {
+	f, _, worker, _ := oneClientOnGw1(t, "", "import os, signal; w.on_resume = lambda m: os.kill(os.getpid(), signal.SIGSTOP)")
+	drained := make(chan labtest.Result, 1)
+	go func() { drained <- f.Relay("drain", "gw1") }()
+	_, err := syscall.Wait4(worker.Process.Pid, nil, syscall.WUNTRACED, nil)
+	check(t, err)
+	f.MustRelay("lab", "fault", "kill-agent", "gw2")
+	_, _ = worker.Process.Kill(), worker.Wait()
+	f.MustRelay("lab", "fault", "restart-agent", "gw2")
+	startAltered(t, f, "gw2", "")
+	if r := <-drained; r.Code != 1 || !strings.Contains(r.Stderr, "had gone before the new one could look") {
 		t.Fatalf("the drain exited with %d: %s", r.Code, r.Stderr)
 	}
 }

@@ -42,7 +42,7 @@ func TestADrainWaitsForAClientThatAWorkerWithNoBeaconNeverReported(t *testing.T)
 }
 
 func TestTheNotesOfAWorkerWithNoBeaconHoldUpNoMove(t *testing.T) {
-	f, _, c := oneClientOnGw1(t, withNoBeacon, withNoBeacon)
+	f, _, _, c := oneClientOnGw1(t, withNoBeacon, withNoBeacon)
 	f.MustRelay("drain", "gw1")
 	f.MustRelay("undrain", "gw1")
 	f.MustRelay("drain", "gw2")

@@ -90,7 +90,7 @@ func (c *codec) offer(o *handoff.Offer) {
 	list(c, &o.Claims, (*codec).claim)
 	list(c, &o.Demand, (*codec).demand)
 	list(c, &o.Services, (*codec).demand)
-	c.Bools(&o.FollowUp, &o.Patient, &o.AllServices, &o.NoReceipt, &o.More)
+	c.Bools(&o.FollowUp, &o.Patient, &o.AllServices, new(bool), &o.More) // the fourth is unused
 }
 
 func (c *codec) demand(d *handoff.Demand) {
@@ -109,7 +109,7 @@ func (c *codec) admit(a *handoff.Admit) {
 	c.epoch(&a.Floor)
 	number(c, &a.Extra)
 	c.count(&a.Room)
-	c.Bools(&a.NoReceipt)
+	c.Bools(new(bool)) // unused
 }
 
 func (c *codec) refuse(r *handoff.Refuse) {

@@ -191,7 +191,7 @@ func (x Progress_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Phase.Descriptor instead.
 func (Progress_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19, 0}
+	return file_relay_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Empty struct {
@@ -767,6 +767,279 @@ func (x *Fitness) GetNoBackend() bool {
 	return false
 }
 
+// ArrivalsRequest begins as a Peer does, which is all that an agent of wire 4 sends or reads.
+type ArrivalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addr          []byte                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"` // of the source
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Questions     []*Question            `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
+	Workers       bool                   `protobuf:"varint,4,opt,name=workers,proto3" json:"workers,omitempty"` // it wants them listed
+	Routine       bool                   `protobuf:"varint,5,opt,name=routine,proto3" json:"routine,omitempty"` // no operation is about to end, so the workers need not be polled first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalsRequest) Reset() {
+	*x = ArrivalsRequest{}
+	mi := &file_relay_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalsRequest) ProtoMessage() {}
+
+func (x *ArrivalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalsRequest.ProtoReflect.Descriptor instead.
+func (*ArrivalsRequest) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArrivalsRequest) GetAddr() []byte {
+	if x != nil {
+		return x.Addr
+	}
+	return nil
+}
+
+func (x *ArrivalsRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ArrivalsRequest) GetQuestions() []*Question {
+	if x != nil {
+		return x.Questions
+	}
+	return nil
+}
+
+func (x *ArrivalsRequest) GetWorkers() bool {
+	if x != nil {
+		return x.Workers
+	}
+	return false
+}
+
+func (x *ArrivalsRequest) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
+	}
+	return false
+}
+
+type Question struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handoff       uint64                 `protobuf:"fixed64,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
+	Flows         [][]byte               `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_relay_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Question) GetHandoff() uint64 {
+	if x != nil {
+		return x.Handoff
+	}
+	return 0
+}
+
+func (x *Question) GetFlows() [][]byte {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
+type Finding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handoff       uint64                 `protobuf:"fixed64,1,opt,name=handoff,proto3" json:"handoff,omitempty"`
+	Known         bool                   `protobuf:"varint,2,opt,name=known,proto3" json:"known,omitempty"`
+	TakenUp       bool                   `protobuf:"varint,3,opt,name=taken_up,json=takenUp,proto3" json:"taken_up,omitempty"`
+	Final         bool                   `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
+	WatchedNs     int64                  `protobuf:"varint,5,opt,name=watched_ns,json=watchedNs,proto3" json:"watched_ns,omitempty"`
+	Counts        []*Finding_Count       `protobuf:"bytes,6,rep,name=counts,proto3" json:"counts,omitempty"`
+	Why           *Reason                `protobuf:"bytes,7,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_relay_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Finding) GetHandoff() uint64 {
+	if x != nil {
+		return x.Handoff
+	}
+	return 0
+}
+
+func (x *Finding) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
+func (x *Finding) GetTakenUp() bool {
+	if x != nil {
+		return x.TakenUp
+	}
+	return false
+}
+
+func (x *Finding) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+func (x *Finding) GetWatchedNs() int64 {
+	if x != nil {
+		return x.WatchedNs
+	}
+	return 0
+}
+
+func (x *Finding) GetCounts() []*Finding_Count {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Finding) GetWhy() *Reason {
+	if x != nil {
+		return x.Why
+	}
+	return nil
+}
+
+type Beacon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Beacon) Reset() {
+	*x = Beacon{}
+	mi := &file_relay_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Beacon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Beacon) ProtoMessage() {}
+
+func (x *Beacon) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
+func (*Beacon) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Beacon) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Beacon) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type ArrivalsReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resuming      uint32                 `protobuf:"varint,1,opt,name=resuming,proto3" json:"resuming,omitempty"`          // from any source: servers have yet to take them up
@@ -774,13 +1047,16 @@ type ArrivalsReport struct {
 	AgeNs         int64                  `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`   // of that
 	Doubt         *Reason                `protobuf:"bytes,4,opt,name=doubt,proto3" json:"doubt,omitempty"`                 // a server has not been heard since it was given some of this source's
 	DoubtAgeNs    int64                  `protobuf:"varint,5,opt,name=doubt_age_ns,json=doubtAgeNs,proto3" json:"doubt_age_ns,omitempty"`
+	Findings      []*Finding             `protobuf:"bytes,6,rep,name=findings,proto3" json:"findings,omitempty"`
+	Workers       []*Beacon              `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // zero from an agent that reads no questions
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArrivalsReport) Reset() {
 	*x = ArrivalsReport{}
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +1068,7 @@ func (x *ArrivalsReport) String() string {
 func (*ArrivalsReport) ProtoMessage() {}
 
 func (x *ArrivalsReport) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[8]
+	mi := &file_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +1081,7 @@ func (x *ArrivalsReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrivalsReport.ProtoReflect.Descriptor instead.
 func (*ArrivalsReport) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{8}
+	return file_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArrivalsReport) GetResuming() uint32 {
@@ -843,6 +1119,27 @@ func (x *ArrivalsReport) GetDoubtAgeNs() int64 {
 	return 0
 }
 
+func (x *ArrivalsReport) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *ArrivalsReport) GetWorkers() []*Beacon {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *ArrivalsReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type GatewayStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Mode                 string                 `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
@@ -873,7 +1170,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1182,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[9]
+	mi := &file_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1195,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{9}
+	return file_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GatewayStatus) GetMode() string {
@@ -1071,7 +1368,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1380,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[10]
+	mi := &file_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1393,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{10}
+	return file_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainRequest) GetWithinNs() int64 {
@@ -1168,7 +1465,7 @@ type DryRunReport struct {
 
 func (x *DryRunReport) Reset() {
 	*x = DryRunReport{}
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1477,7 @@ func (x *DryRunReport) String() string {
 func (*DryRunReport) ProtoMessage() {}
 
 func (x *DryRunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[11]
+	mi := &file_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1490,7 @@ func (x *DryRunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunReport.ProtoReflect.Descriptor instead.
 func (*DryRunReport) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{11}
+	return file_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DryRunReport) GetConnections() uint32 {
@@ -1241,7 +1538,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1550,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[12]
+	mi := &file_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1563,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{12}
+	return file_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Blocker) GetWhat() string {
@@ -1293,7 +1590,7 @@ type WhereRequest struct {
 
 func (x *WhereRequest) Reset() {
 	*x = WhereRequest{}
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1602,7 @@ func (x *WhereRequest) String() string {
 func (*WhereRequest) ProtoMessage() {}
 
 func (x *WhereRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[13]
+	mi := &file_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1615,7 @@ func (x *WhereRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhereRequest.ProtoReflect.Descriptor instead.
 func (*WhereRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{13}
+	return file_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WhereRequest) GetClient() string {
@@ -1344,7 +1641,7 @@ type Flows struct {
 
 func (x *Flows) Reset() {
 	*x = Flows{}
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1653,7 @@ func (x *Flows) String() string {
 func (*Flows) ProtoMessage() {}
 
 func (x *Flows) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[14]
+	mi := &file_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1666,7 @@ func (x *Flows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flows.ProtoReflect.Descriptor instead.
 func (*Flows) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{14}
+	return file_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Flows) GetFlows() []*WhereRequest {
@@ -1396,7 +1693,7 @@ type FlowState struct {
 
 func (x *FlowState) Reset() {
 	*x = FlowState{}
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1705,7 @@ func (x *FlowState) String() string {
 func (*FlowState) ProtoMessage() {}
 
 func (x *FlowState) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[15]
+	mi := &file_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1718,7 @@ func (x *FlowState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowState.ProtoReflect.Descriptor instead.
 func (*FlowState) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{15}
+	return file_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FlowState) GetOwnsBucket() bool {
@@ -1496,7 +1793,7 @@ type ProxyReports struct {
 
 func (x *ProxyReports) Reset() {
 	*x = ProxyReports{}
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1805,7 @@ func (x *ProxyReports) String() string {
 func (*ProxyReports) ProtoMessage() {}
 
 func (x *ProxyReports) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[16]
+	mi := &file_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1818,7 @@ func (x *ProxyReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyReports.ProtoReflect.Descriptor instead.
 func (*ProxyReports) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{16}
+	return file_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProxyReports) GetReports() []*ProxyReport {
@@ -1541,7 +1838,7 @@ type ProxyReport struct {
 
 func (x *ProxyReport) Reset() {
 	*x = ProxyReport{}
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1850,7 @@ func (x *ProxyReport) String() string {
 func (*ProxyReport) ProtoMessage() {}
 
 func (x *ProxyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[17]
+	mi := &file_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1863,7 @@ func (x *ProxyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyReport.ProtoReflect.Descriptor instead.
 func (*ProxyReport) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{17}
+	return file_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProxyReport) GetPid() uint32 {
@@ -1593,7 +1890,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1902,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[18]
+	mi := &file_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1915,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{18}
+	return file_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveRequest) GetTo() string {
@@ -1655,7 +1952,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1964,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[19]
+	mi := &file_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1977,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{19}
+	return file_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Progress) GetPhase() Progress_Phase {
@@ -1777,7 +2074,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2086,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[20]
+	mi := &file_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2099,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{20}
+	return file_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Peer) GetAddr() []byte {
@@ -1830,7 +2127,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2139,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[21]
+	mi := &file_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2152,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{21}
+	return file_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Claims) GetBuckets() []uint32 {
@@ -1887,7 +2184,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2196,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[22]
+	mi := &file_relay_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2209,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{22}
+	return file_relay_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Demand) GetPort() uint32 {
@@ -1981,7 +2278,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2290,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[23]
+	mi := &file_relay_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2303,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{23}
+	return file_relay_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Holdings) GetOwner() *Peer {
@@ -2082,7 +2379,7 @@ type StoredCommit struct {
 
 func (x *StoredCommit) Reset() {
 	*x = StoredCommit{}
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2391,7 @@ func (x *StoredCommit) String() string {
 func (*StoredCommit) ProtoMessage() {}
 
 func (x *StoredCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[24]
+	mi := &file_relay_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2404,7 @@ func (x *StoredCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCommit.ProtoReflect.Descriptor instead.
 func (*StoredCommit) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{24}
+	return file_relay_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredCommit) GetTarget() *Peer {
@@ -2134,7 +2431,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2443,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[25]
+	mi := &file_relay_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2456,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{25}
+	return file_relay_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Change) GetRemoved() *Holdings {
@@ -2187,7 +2484,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2496,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_relay_proto_msgTypes[26]
+	mi := &file_relay_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2509,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_relay_proto_rawDescGZIP(), []int{26}
+	return file_relay_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Intents) GetTarget() *Peer {
@@ -2234,6 +2531,82 @@ func (x *Intents) GetCommitted() bool {
 		return x.Committed
 	}
 	return false
+}
+
+type Finding_Count struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	Conns         uint32                 `protobuf:"varint,2,opt,name=conns,proto3" json:"conns,omitempty"`
+	Ended         uint32                 `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Dropped       uint32                 `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Missing       uint32                 `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding_Count) Reset() {
+	*x = Finding_Count{}
+	mi := &file_relay_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding_Count) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding_Count) ProtoMessage() {}
+
+func (x *Finding_Count) ProtoReflect() protoreflect.Message {
+	mi := &file_relay_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding_Count.ProtoReflect.Descriptor instead.
+func (*Finding_Count) Descriptor() ([]byte, []int) {
+	return file_relay_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Finding_Count) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Finding_Count) GetConns() uint32 {
+	if x != nil {
+		return x.Conns
+	}
+	return 0
+}
+
+func (x *Finding_Count) GetEnded() uint32 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Finding_Count) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Finding_Count) GetMissing() uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
 }
 
 var File_relay_proto protoreflect.FileDescriptor
@@ -2323,14 +2696,44 @@ const file_relay_proto_rawDesc = "" +
 	"\bchecking\x18\x04 \x01(\bR\bchecking\x12\x1a\n" +
 	"\bunserved\x18\x05 \x01(\rR\bunserved\x12\x1d\n" +
 	"\n" +
-	"no_backend\x18\x06 \x01(\bR\tnoBackend\"\xbe\x01\n" +
+	"no_backend\x18\x06 \x01(\bR\tnoBackend\"\xb0\x01\n" +
+	"\x0fArrivalsRequest\x12\x12\n" +
+	"\x04addr\x18\x01 \x01(\fR\x04addr\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x123\n" +
+	"\tquestions\x18\x03 \x03(\v2\x15.relay.fleet.QuestionR\tquestions\x12\x18\n" +
+	"\aworkers\x18\x04 \x01(\bR\aworkers\x12\x18\n" +
+	"\aroutine\x18\x05 \x01(\bR\aroutine\":\n" +
+	"\bQuestion\x12\x18\n" +
+	"\ahandoff\x18\x01 \x01(\x06R\ahandoff\x12\x14\n" +
+	"\x05flows\x18\x02 \x03(\fR\x05flows\"\xe1\x02\n" +
+	"\aFinding\x12\x18\n" +
+	"\ahandoff\x18\x01 \x01(\x06R\ahandoff\x12\x14\n" +
+	"\x05known\x18\x02 \x01(\bR\x05known\x12\x19\n" +
+	"\btaken_up\x18\x03 \x01(\bR\atakenUp\x12\x14\n" +
+	"\x05final\x18\x04 \x01(\bR\x05final\x12\x1d\n" +
+	"\n" +
+	"watched_ns\x18\x05 \x01(\x03R\twatchedNs\x122\n" +
+	"\x06counts\x18\x06 \x03(\v2\x1a.relay.fleet.Finding.CountR\x06counts\x12%\n" +
+	"\x03why\x18\a \x01(\v2\x13.relay.fleet.ReasonR\x03why\x1a{\n" +
+	"\x05Count\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12\x14\n" +
+	"\x05conns\x18\x02 \x01(\rR\x05conns\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\rR\x05ended\x12\x18\n" +
+	"\adropped\x18\x04 \x01(\rR\adropped\x12\x18\n" +
+	"\amissing\x18\x05 \x01(\rR\amissing\"0\n" +
+	"\x06Beacon\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xc1\x02\n" +
 	"\x0eArrivalsReport\x12\x1a\n" +
 	"\bresuming\x18\x01 \x01(\rR\bresuming\x12,\n" +
 	"\acut_off\x18\x02 \x01(\v2\x13.relay.fleet.ReasonR\x06cutOff\x12\x15\n" +
 	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12)\n" +
 	"\x05doubt\x18\x04 \x01(\v2\x13.relay.fleet.ReasonR\x05doubt\x12 \n" +
 	"\fdoubt_age_ns\x18\x05 \x01(\x03R\n" +
-	"doubtAgeNs\"\xfc\a\n" +
+	"doubtAgeNs\x120\n" +
+	"\bfindings\x18\x06 \x03(\v2\x14.relay.fleet.FindingR\bfindings\x12-\n" +
+	"\aworkers\x18\a \x03(\v2\x13.relay.fleet.BeaconR\aworkers\x12 \n" +
+	"\vincarnation\x18\b \x01(\x06R\vincarnation\"\xfc\a\n" +
 	"\rGatewayStatus\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12%\n" +
 	"\x04peer\x18\x02 \x01(\v2\x11.relay.fleet.PeerR\x04peer\x12 \n" +
@@ -2475,11 +2878,11 @@ const file_relay_proto_rawDesc = "" +
 	"\aIntents\x12)\n" +
 	"\x06target\x18\x01 \x01(\v2\x11.relay.fleet.PeerR\x06target\x12+\n" +
 	"\x06claims\x18\x02 \x01(\v2\x13.relay.fleet.ClaimsR\x06claims\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x8a\x05\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted2\x95\x05\n" +
 	"\x05Agent\x128\n" +
 	"\x06Status\x12\x12.relay.fleet.Empty\x1a\x1a.relay.fleet.GatewayStatus\x12>\n" +
-	"\x05Probe\x12\x19.relay.fleet.ProbeRequest\x1a\x1a.relay.fleet.GatewayStatus\x12:\n" +
-	"\bArrivals\x12\x11.relay.fleet.Peer\x1a\x1b.relay.fleet.ArrivalsReport\x12;\n" +
+	"\x05Probe\x12\x19.relay.fleet.ProbeRequest\x1a\x1a.relay.fleet.GatewayStatus\x12E\n" +
+	"\bArrivals\x12\x1c.relay.fleet.ArrivalsRequest\x1a\x1b.relay.fleet.ArrivalsReport\x12;\n" +
 	"\x05Drain\x12\x19.relay.fleet.DrainRequest\x1a\x15.relay.fleet.Progress0\x01\x129\n" +
 	"\x04Move\x12\x18.relay.fleet.MoveRequest\x1a\x15.relay.fleet.Progress0\x01\x121\n" +
 	"\aUndrain\x12\x12.relay.fleet.Empty\x1a\x12.relay.fleet.Empty\x123\n" +
@@ -2505,7 +2908,7 @@ func file_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_relay_proto_goTypes = []any{
 	(Reason_Code)(0),          // 0: relay.fleet.Reason.Code
 	(Progress_Phase)(0),       // 1: relay.fleet.Progress.Phase
@@ -2517,96 +2920,106 @@ var file_relay_proto_goTypes = []any{
 	(*LeaveRequest)(nil),      // 7: relay.fleet.LeaveRequest
 	(*ProbeRequest)(nil),      // 8: relay.fleet.ProbeRequest
 	(*Fitness)(nil),           // 9: relay.fleet.Fitness
-	(*ArrivalsReport)(nil),    // 10: relay.fleet.ArrivalsReport
-	(*GatewayStatus)(nil),     // 11: relay.fleet.GatewayStatus
-	(*DrainRequest)(nil),      // 12: relay.fleet.DrainRequest
-	(*DryRunReport)(nil),      // 13: relay.fleet.DryRunReport
-	(*Blocker)(nil),           // 14: relay.fleet.Blocker
-	(*WhereRequest)(nil),      // 15: relay.fleet.WhereRequest
-	(*Flows)(nil),             // 16: relay.fleet.Flows
-	(*FlowState)(nil),         // 17: relay.fleet.FlowState
-	(*ProxyReports)(nil),      // 18: relay.fleet.ProxyReports
-	(*ProxyReport)(nil),       // 19: relay.fleet.ProxyReport
-	(*MoveRequest)(nil),       // 20: relay.fleet.MoveRequest
-	(*Progress)(nil),          // 21: relay.fleet.Progress
-	(*Peer)(nil),              // 22: relay.fleet.Peer
-	(*Claims)(nil),            // 23: relay.fleet.Claims
-	(*Demand)(nil),            // 24: relay.fleet.Demand
-	(*Holdings)(nil),          // 25: relay.fleet.Holdings
-	(*StoredCommit)(nil),      // 26: relay.fleet.StoredCommit
-	(*Change)(nil),            // 27: relay.fleet.Change
-	(*Intents)(nil),           // 28: relay.fleet.Intents
-	nil,                       // 29: relay.fleet.GatewayStatus.CountersEntry
-	nil,                       // 30: relay.fleet.GatewayStatus.RoomEntry
-	nil,                       // 31: relay.fleet.GatewayStatus.PortsEntry
-	(*workerlink.Report)(nil), // 32: relay.worker.Report
+	(*ArrivalsRequest)(nil),   // 10: relay.fleet.ArrivalsRequest
+	(*Question)(nil),          // 11: relay.fleet.Question
+	(*Finding)(nil),           // 12: relay.fleet.Finding
+	(*Beacon)(nil),            // 13: relay.fleet.Beacon
+	(*ArrivalsReport)(nil),    // 14: relay.fleet.ArrivalsReport
+	(*GatewayStatus)(nil),     // 15: relay.fleet.GatewayStatus
+	(*DrainRequest)(nil),      // 16: relay.fleet.DrainRequest
+	(*DryRunReport)(nil),      // 17: relay.fleet.DryRunReport
+	(*Blocker)(nil),           // 18: relay.fleet.Blocker
+	(*WhereRequest)(nil),      // 19: relay.fleet.WhereRequest
+	(*Flows)(nil),             // 20: relay.fleet.Flows
+	(*FlowState)(nil),         // 21: relay.fleet.FlowState
+	(*ProxyReports)(nil),      // 22: relay.fleet.ProxyReports
+	(*ProxyReport)(nil),       // 23: relay.fleet.ProxyReport
+	(*MoveRequest)(nil),       // 24: relay.fleet.MoveRequest
+	(*Progress)(nil),          // 25: relay.fleet.Progress
+	(*Peer)(nil),              // 26: relay.fleet.Peer
+	(*Claims)(nil),            // 27: relay.fleet.Claims
+	(*Demand)(nil),            // 28: relay.fleet.Demand
+	(*Holdings)(nil),          // 29: relay.fleet.Holdings
+	(*StoredCommit)(nil),      // 30: relay.fleet.StoredCommit
+	(*Change)(nil),            // 31: relay.fleet.Change
+	(*Intents)(nil),           // 32: relay.fleet.Intents
+	(*Finding_Count)(nil),     // 33: relay.fleet.Finding.Count
+	nil,                       // 34: relay.fleet.GatewayStatus.CountersEntry
+	nil,                       // 35: relay.fleet.GatewayStatus.RoomEntry
+	nil,                       // 36: relay.fleet.GatewayStatus.PortsEntry
+	(*workerlink.Report)(nil), // 37: relay.worker.Report
 }
 var file_relay_proto_depIdxs = []int32{
 	0,  // 0: relay.fleet.Reason.code:type_name -> relay.fleet.Reason.Code
 	5,  // 1: relay.fleet.FrontStatus.build:type_name -> relay.fleet.Build
 	6,  // 2: relay.fleet.Build.newest:type_name -> relay.fleet.Versions
 	6,  // 3: relay.fleet.Build.pinned:type_name -> relay.fleet.Versions
-	24, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
+	28, // 4: relay.fleet.ProbeRequest.services:type_name -> relay.fleet.Demand
 	3,  // 5: relay.fleet.Fitness.trouble:type_name -> relay.fleet.Reason
-	3,  // 6: relay.fleet.ArrivalsReport.cut_off:type_name -> relay.fleet.Reason
-	3,  // 7: relay.fleet.ArrivalsReport.doubt:type_name -> relay.fleet.Reason
-	22, // 8: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
-	3,  // 9: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
-	29, // 10: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
-	30, // 11: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
-	31, // 12: relay.fleet.GatewayStatus.ports:type_name -> relay.fleet.GatewayStatus.PortsEntry
-	9,  // 13: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
-	5,  // 14: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
-	14, // 15: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
-	15, // 16: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
-	3,  // 17: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
-	19, // 18: relay.fleet.ProxyReports.reports:type_name -> relay.fleet.ProxyReport
-	32, // 19: relay.fleet.ProxyReport.report:type_name -> relay.worker.Report
-	1,  // 20: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
-	3,  // 21: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
-	3,  // 22: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
-	22, // 23: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
-	23, // 24: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
-	28, // 25: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
-	23, // 26: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
-	23, // 27: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
-	26, // 28: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
-	22, // 29: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
-	25, // 30: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
-	25, // 31: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
-	22, // 32: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
-	23, // 33: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
-	2,  // 34: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
-	8,  // 35: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
-	22, // 36: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.Peer
-	12, // 37: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
-	20, // 38: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
-	2,  // 39: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
-	2,  // 40: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
-	12, // 41: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
-	15, // 42: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
-	15, // 43: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
-	2,  // 44: relay.fleet.Agent.Proxies:input_type -> relay.fleet.Empty
-	2,  // 45: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
-	7,  // 46: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
-	11, // 47: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
-	11, // 48: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
-	10, // 49: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
-	21, // 50: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
-	21, // 51: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
-	2,  // 52: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
-	21, // 53: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
-	13, // 54: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
-	17, // 55: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
-	16, // 56: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
-	18, // 57: relay.fleet.Agent.Proxies:output_type -> relay.fleet.ProxyReports
-	4,  // 58: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
-	4,  // 59: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
-	47, // [47:60] is the sub-list for method output_type
-	34, // [34:47] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	11, // 6: relay.fleet.ArrivalsRequest.questions:type_name -> relay.fleet.Question
+	33, // 7: relay.fleet.Finding.counts:type_name -> relay.fleet.Finding.Count
+	3,  // 8: relay.fleet.Finding.why:type_name -> relay.fleet.Reason
+	3,  // 9: relay.fleet.ArrivalsReport.cut_off:type_name -> relay.fleet.Reason
+	3,  // 10: relay.fleet.ArrivalsReport.doubt:type_name -> relay.fleet.Reason
+	12, // 11: relay.fleet.ArrivalsReport.findings:type_name -> relay.fleet.Finding
+	13, // 12: relay.fleet.ArrivalsReport.workers:type_name -> relay.fleet.Beacon
+	26, // 13: relay.fleet.GatewayStatus.peer:type_name -> relay.fleet.Peer
+	3,  // 14: relay.fleet.GatewayStatus.closed:type_name -> relay.fleet.Reason
+	34, // 15: relay.fleet.GatewayStatus.counters:type_name -> relay.fleet.GatewayStatus.CountersEntry
+	35, // 16: relay.fleet.GatewayStatus.room:type_name -> relay.fleet.GatewayStatus.RoomEntry
+	36, // 17: relay.fleet.GatewayStatus.ports:type_name -> relay.fleet.GatewayStatus.PortsEntry
+	9,  // 18: relay.fleet.GatewayStatus.fitness:type_name -> relay.fleet.Fitness
+	5,  // 19: relay.fleet.GatewayStatus.build:type_name -> relay.fleet.Build
+	18, // 20: relay.fleet.DryRunReport.blockers:type_name -> relay.fleet.Blocker
+	19, // 21: relay.fleet.Flows.flows:type_name -> relay.fleet.WhereRequest
+	3,  // 22: relay.fleet.FlowState.stays_because:type_name -> relay.fleet.Reason
+	23, // 23: relay.fleet.ProxyReports.reports:type_name -> relay.fleet.ProxyReport
+	37, // 24: relay.fleet.ProxyReport.report:type_name -> relay.worker.Report
+	1,  // 25: relay.fleet.Progress.phase:type_name -> relay.fleet.Progress.Phase
+	3,  // 26: relay.fleet.Progress.waiting_for:type_name -> relay.fleet.Reason
+	3,  // 27: relay.fleet.Progress.passed_over:type_name -> relay.fleet.Reason
+	26, // 28: relay.fleet.Holdings.owner:type_name -> relay.fleet.Peer
+	27, // 29: relay.fleet.Holdings.claims:type_name -> relay.fleet.Claims
+	32, // 30: relay.fleet.Holdings.intents:type_name -> relay.fleet.Intents
+	27, // 31: relay.fleet.Holdings.expected:type_name -> relay.fleet.Claims
+	27, // 32: relay.fleet.Holdings.inherited:type_name -> relay.fleet.Claims
+	30, // 33: relay.fleet.Holdings.commits:type_name -> relay.fleet.StoredCommit
+	26, // 34: relay.fleet.StoredCommit.target:type_name -> relay.fleet.Peer
+	29, // 35: relay.fleet.Change.removed:type_name -> relay.fleet.Holdings
+	29, // 36: relay.fleet.Change.added:type_name -> relay.fleet.Holdings
+	26, // 37: relay.fleet.Intents.target:type_name -> relay.fleet.Peer
+	27, // 38: relay.fleet.Intents.claims:type_name -> relay.fleet.Claims
+	2,  // 39: relay.fleet.Agent.Status:input_type -> relay.fleet.Empty
+	8,  // 40: relay.fleet.Agent.Probe:input_type -> relay.fleet.ProbeRequest
+	10, // 41: relay.fleet.Agent.Arrivals:input_type -> relay.fleet.ArrivalsRequest
+	16, // 42: relay.fleet.Agent.Drain:input_type -> relay.fleet.DrainRequest
+	24, // 43: relay.fleet.Agent.Move:input_type -> relay.fleet.MoveRequest
+	2,  // 44: relay.fleet.Agent.Undrain:input_type -> relay.fleet.Empty
+	2,  // 45: relay.fleet.Agent.Cancel:input_type -> relay.fleet.Empty
+	16, // 46: relay.fleet.Agent.DryRun:input_type -> relay.fleet.DrainRequest
+	19, // 47: relay.fleet.Agent.Where:input_type -> relay.fleet.WhereRequest
+	19, // 48: relay.fleet.Agent.Find:input_type -> relay.fleet.WhereRequest
+	2,  // 49: relay.fleet.Agent.Proxies:input_type -> relay.fleet.Empty
+	2,  // 50: relay.fleet.Front.Status:input_type -> relay.fleet.Empty
+	7,  // 51: relay.fleet.Front.Leave:input_type -> relay.fleet.LeaveRequest
+	15, // 52: relay.fleet.Agent.Status:output_type -> relay.fleet.GatewayStatus
+	15, // 53: relay.fleet.Agent.Probe:output_type -> relay.fleet.GatewayStatus
+	14, // 54: relay.fleet.Agent.Arrivals:output_type -> relay.fleet.ArrivalsReport
+	25, // 55: relay.fleet.Agent.Drain:output_type -> relay.fleet.Progress
+	25, // 56: relay.fleet.Agent.Move:output_type -> relay.fleet.Progress
+	2,  // 57: relay.fleet.Agent.Undrain:output_type -> relay.fleet.Empty
+	25, // 58: relay.fleet.Agent.Cancel:output_type -> relay.fleet.Progress
+	17, // 59: relay.fleet.Agent.DryRun:output_type -> relay.fleet.DryRunReport
+	21, // 60: relay.fleet.Agent.Where:output_type -> relay.fleet.FlowState
+	20, // 61: relay.fleet.Agent.Find:output_type -> relay.fleet.Flows
+	22, // 62: relay.fleet.Agent.Proxies:output_type -> relay.fleet.ProxyReports
+	4,  // 63: relay.fleet.Front.Status:output_type -> relay.fleet.FrontStatus
+	4,  // 64: relay.fleet.Front.Leave:output_type -> relay.fleet.FrontStatus
+	52, // [52:65] is the sub-list for method output_type
+	39, // [39:52] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_relay_proto_init() }
@@ -2620,7 +3033,7 @@ func file_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_relay_proto_rawDesc), len(file_relay_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

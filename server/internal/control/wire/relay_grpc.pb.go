@@ -42,7 +42,7 @@ type AgentClient interface {
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*GatewayStatus, error)
 	// Arrivals says what has become of the connections that a source has moved here.
-	Arrivals(ctx context.Context, in *Peer, opts ...grpc.CallOption) (*ArrivalsReport, error)
+	Arrivals(ctx context.Context, in *ArrivalsRequest, opts ...grpc.CallOption) (*ArrivalsReport, error)
 	// Drain and Move run in the agent, and go on if the caller leaves.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Progress], error)
@@ -88,7 +88,7 @@ func (c *agentClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.
 	return out, nil
 }
 
-func (c *agentClient) Arrivals(ctx context.Context, in *Peer, opts ...grpc.CallOption) (*ArrivalsReport, error) {
+func (c *agentClient) Arrivals(ctx context.Context, in *ArrivalsRequest, opts ...grpc.CallOption) (*ArrivalsReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ArrivalsReport)
 	err := c.cc.Invoke(ctx, Agent_Arrivals_FullMethodName, in, out, cOpts...)
@@ -204,7 +204,7 @@ type AgentServer interface {
 	// Probe is Status for a source that is choosing targets: the agent first checks that it can reach the store, and polls its workers.
 	Probe(context.Context, *ProbeRequest) (*GatewayStatus, error)
 	// Arrivals says what has become of the connections that a source has moved here.
-	Arrivals(context.Context, *Peer) (*ArrivalsReport, error)
+	Arrivals(context.Context, *ArrivalsRequest) (*ArrivalsReport, error)
 	// Drain and Move run in the agent, and go on if the caller leaves.
 	Drain(*DrainRequest, grpc.ServerStreamingServer[Progress]) error
 	Move(*MoveRequest, grpc.ServerStreamingServer[Progress]) error
@@ -236,7 +236,7 @@ func (UnimplementedAgentServer) Status(context.Context, *Empty) (*GatewayStatus,
 func (UnimplementedAgentServer) Probe(context.Context, *ProbeRequest) (*GatewayStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
-func (UnimplementedAgentServer) Arrivals(context.Context, *Peer) (*ArrivalsReport, error) {
+func (UnimplementedAgentServer) Arrivals(context.Context, *ArrivalsRequest) (*ArrivalsReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Arrivals not implemented")
 }
 func (UnimplementedAgentServer) Drain(*DrainRequest, grpc.ServerStreamingServer[Progress]) error {
@@ -321,7 +321,7 @@ func _Agent_Probe_Handler(srv interface{}, ctx context.Context, dec func(interfa
 }
 
 func _Agent_Arrivals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Peer)
+	in := new(ArrivalsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -333,7 +333,7 @@ func _Agent_Arrivals_Handler(srv interface{}, ctx context.Context, dec func(inte
 		FullMethod: Agent_Arrivals_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AgentServer).Arrivals(ctx, req.(*Peer))
+		return srv.(AgentServer).Arrivals(ctx, req.(*ArrivalsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -37,6 +37,8 @@
 // owner that was only unheard is one of those: it cedes the buckets, so that all
 // its connections are stragglers (failover_cede.go), and is then handed them back (failover_giveback.go).
 //
+// The source then asks what became of the connections, until their trial is over (receipts.go).
+//
 // Messages may be lost, repeated, reordered or late. The target names each
 // handoff afresh when it admits it, so an old message never matches a new one.
 package handoff

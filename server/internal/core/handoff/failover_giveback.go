@@ -129,12 +129,20 @@ func (n *Node) giveBack() {
 	g.buckets = slices.DeleteFunc(g.buckets, n.noLongerOwed)
 
 	var start Start
-	weight := 0
+	weight, room := 0, map[netip.Addr]int{}
 	for _, b := range g.buckets {
 		if b.intent.Epoch == 0 {
 			n.intend(b, b.owedTo)
 		}
-		if weight < giveBackWeight && b.intent.Target == b.owedTo && n.ready(b) {
+		if weight >= giveBackWeight || b.intent.Target != b.owedTo || !n.ready(b) {
+			continue
+		}
+		to := b.owedTo.Addr
+		if _, known := room[to]; !known && !n.Barred(to).Given() {
+			room[to] = n.roomAt(to) - n.undecidedFor(to)
+		}
+		if b.movers() == 0 || room[to] > 0 {
+			room[to] -= b.movers()
 			start.Buckets, start.Patience = append(start.Buckets, b.id), max(start.Patience, min(b.aborts/2, 4))
 			weight += 1 + b.movers()
 			b.aborts++
@@ -143,6 +151,16 @@ func (n *Node) giveBack() {
 	if len(start.Buckets) > 0 {
 		start.apply(n)
 	}
+}
+
+// undecidedFor counts the connections that handoffs may be about to give a target.
+func (n *Node) undecidedFor(target netip.Addr) (conns int) {
+	for _, s := range n.sources {
+		if s.peer.Addr == target && s.state < committed {
+			conns += totalConns(s.reminder.Body.(Offer).Demand)
+		}
+	}
+	return conns
 }
 
 func (n *Node) owes(b *bucket) bool { return b.owned() && n.now < b.returnedBy }

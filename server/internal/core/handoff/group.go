@@ -120,7 +120,7 @@ func (l *ledger) serve(ms members, w *worker, o Opened) {
 
 func (l *ledger) join(g *group, e *entry, w *worker, socket SocketID) {
 	l.become(e, served)
-	e.group, e.socket, e.worker, e.since = g, socket, w, l.now
+	e.group, e.socket, e.worker, e.since, e.closing = g, socket, w, l.now, false
 	l.sockets[socket] = e
 	w.count(len(g.members), len(g.members)+1)
 	if g.members = append(slices.Clip(g.members), e); len(g.members) > 1 {

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // arrive commits a handoff of socket 1 to a new node.
-func arrive(t *testing.T, o Offer) *Node {
+func arrive(t *testing.T) *Node {
 	n, _ := withEgress(3)
-	o.Claims = append(o.Claims, n.bucket(0).claim())
-	o.Claims[0].Epoch = 6
+	o := Offer{Claims: []steering.Claim{{Epoch: 6}}}
 	id := only[Message](t, hear(n, 1, o)).Body.(Admit).Handoff
 	hear(n, id, Prepare{Conns: []Conn{{Flow: theFlow, Epoch: 1}}})
 	n.Step(0, Answered{Loan: onlyGroup[Adopt](t, n.Step(0, Restored{Handoff: id, Results: []Result{{Socket: 1}}})).Loan})
@@ -41,13 +42,13 @@ func TestAHandoffHasOneReceiptOnceItsWorkerHasSaid(t *testing.T) {
 		"served":           {Tick{}, Receipt{Served: 1}},
 		"its client left":  {Closed{1, 1}, Receipt{Served: 1}},
 		"abandoned":        {Abandoned{Worker: 1, Socket: 1, Arrived: true}, Receipt{Ended: 1}},
-		"its worker exits": {Left{Worker: 1}, Receipt{Unconfirmed: 1}},
+		"its worker exits": {Left{Worker: 1}, Receipt{Ended: 1}},
 	} {
-		n := arrive(t, Offer{})
+		n := arrive(t)
 		poll := only[Poll](t, n.Step(0, Tick{}))
 		got := receiptsIn(n.Step(0, Answered{Loan: Loan{Handoff: poll.ID, Worker: 1}, Resuming: 1}))
 		poll = only[Poll](t, n.Step(0, Tick{}))
-		for _, ev := range []Event{c.meanwhile, Answered{Loan: Loan{Handoff: poll.ID, Worker: 1}}, Tick{}, Tick{}} {
+		for _, ev := range []Event{c.meanwhile, Survivors{}, Answered{Loan: Loan{Handoff: poll.ID, Worker: 1}}, Tick{}, Tick{}} {
 			got = append(got, receiptsIn(n.Step(0, ev))...)
 		}
 		if len(got) != 1 {
@@ -60,19 +61,12 @@ func TestAHandoffHasOneReceiptOnceItsWorkerHasSaid(t *testing.T) {
 }
 
 func TestAWorkerThatStopsBeforeItsReceiptIsInDoubt(t *testing.T) {
-	n := arrive(t, Offer{})
+	n := arrive(t)
 	n.Step(0, Answered{Loan: Loan{Handoff: only[Poll](t, n.Step(0, Tick{})).ID, Worker: 1}, Resuming: 1})
 	n.Step(0, Tick{})
 	n.Step(time.Second, Tick{})
 	if why, _ := n.LastInDoubt(there.Addr); !why.Given() {
 		t.Error("its first answer was taken for a receipt")
-	}
-}
-
-func TestASourceThatKnowsNoReceiptsIsSentNone(t *testing.T) {
-	n := arrive(t, Offer{NoReceipt: true})
-	if actions := n.Step(0, Tick{}); has[Poll](actions) || len(receiptsIn(actions)) > 0 {
-		t.Errorf("it did %+v", actions)
 	}
 }
 
@@ -89,6 +83,12 @@ func depart(t *testing.T, admit Admit) *Node {
 	return n
 }
 
+// passed says that a handoff's trial is over, and that nothing has ended.
+func passed(id ID, conns int) Stated {
+	f := Finding{ID: id, Known: true, TakenUp: true, Final: true, Counts: []Count{{Port: vip.Port(), Conns: conns}}}
+	return Stated{there.Addr, Statement{Incarnation: there.Incarnation, Findings: []Finding{f}}}
+}
+
 func TestASourceKeepsAnAccountOfItsReceipts(t *testing.T) {
 	n := depart(t, Admit{Handoff: 7})
 	expect := func(when string, want Account) {
@@ -97,19 +97,17 @@ func TestASourceKeepsAnAccountOfItsReceipts(t *testing.T) {
 			t.Errorf("%s: %+v", when, got)
 		}
 	}
-	expect("committed", Account{Window: Window{Awaited: 1}, Unconfirmed: 1})
+	expect("committed", Account{Window: Window{Awaited: 1}, Unconfirmed: 1, Unanswered: 1})
 	hear(n, 7, Ack{})
 	n.Step(ReceiptTimeout, Tick{})
-	expect("overdue", Account{Unconfirmed: 1, Owed: 1})
+	expect("overdue", Account{Unconfirmed: 1, Owed: 1, Unanswered: 1})
 	hear(n, 7, Receipt{Served: 1})
 	hear(n, 7, Receipt{Served: 1})
-	expect("served", Account{Window: Window{Served: 1}})
+	expect("served", Account{Window: Window{Served: 1}, OnTrial: 1})
+	n.Step(ReceiptTimeout, passed(7, 1))
+	expect("after its trial", Account{Window: Window{Served: 1}})
 	n.Step(ReceiptTimeout, OpenAccounts{})
 	expect("in the next operation", Account{})
-
-	n = depart(t, Admit{Handoff: 7, NoReceipt: true})
-	hear(n, 7, Ack{})
-	expect("with a target that sends none", Account{Window: Window{Served: 1}, Unconfirmed: 1})
 }
 
 func TestStragglersFollowOnlyWithinTheWindow(t *testing.T) {
@@ -118,10 +116,11 @@ func TestStragglersFollowOnlyWithinTheWindow(t *testing.T) {
 		event Event
 		want  int
 	}{
-		"no receipt yet": {Tick{}, 0},
-		"one was served": {from(there, 1, Receipt{Served: 1}), 1 + widening},
-		"one has ended":  {from(there, 1, Receipt{Ended: 1}), 0},
-		"out of time":    {WaiveReceipts{}, count},
+		"no receipt yet":  {Tick{}, 0},
+		"one is on trial": {from(there, 1, Receipt{Served: 1}), 0},
+		"one was served":  {passed(1, 1), 1 + widening},
+		"one has ended":   {from(there, 1, Receipt{Ended: 1}), 0},
+		"out of time":     {WaiveReceipts{}, count},
 	} {
 		n, b := withEgress(3)
 		n.own(b, 5)
@@ -130,7 +129,7 @@ func TestStragglersFollowOnlyWithinTheWindow(t *testing.T) {
 			n.pin(b.entry(nthFlow(i + 1)))
 		}
 		n.forward(b, there.Addr, 6)
-		n.accountWith(there.Addr).expect(0, 1, 1)
+		n.accountWith(there.Addr).expect(0, &record{id: 1, conns: 1})
 		n.Step(0, c.event)
 		n.followUp(b)
 		offered := 0

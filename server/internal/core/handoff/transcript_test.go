@@ -38,6 +38,7 @@ var rewrite = flag.Bool("rewrite", false, "write what happens into the transcrip
 //	inherit gwN gwN      the first takes the bucket over, and the second may have connections
 //	cede gwN gwN         the first learns from the store that the second has done that
 //	dead gwN gwN         the first learns that the second is dead
+//	ask gwN gwN          the first asks the second about the connections that it has moved there
 //	status gwN
 //
 // A command that starts with "quietly" shows nothing.
@@ -138,6 +139,11 @@ func (s *stage) run(t *testing.T, line string) (output string) {
 		gw(1).step(handoff.Superseded{By: []handoff.Owner{{Claim: steering.Claim{Epoch: 9}, Peer: gw(2).self}}})
 	case "dead":
 		gw(1).step(handoff.Died{Peers: []steering.Peer{gw(2).self}})
+	case "ask":
+		audit := &handoff.Audit{Source: gw(1).self.Addr, Questions: gw(1).node.Questions(gw(2).self.Addr)}
+		gw(2).step(audit)
+		fmt.Fprintf(&s.out, "%s\n", trace.Describe(audit.Statement))
+		gw(1).step(handoff.Stated{Target: gw(2).self.Addr, Statement: audit.Statement})
 	case "status":
 		holdings, _ := gw(1).node.Holdings()
 		fmt.Fprintf(&s.out, "%s\n%s\n", trace.Describe(holdings), trace.Describe(gw(1).node.Status()))

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
@@ -68,4 +70,17 @@ func (g drainGateway) DelayRefusals(d time.Duration) error { return g.gate.Delay
 
 func (g drainGateway) Away(buckets []steering.Bucket) map[netip.Addr][]steering.Bucket {
 	return call(g.mail, func(l *loop) map[netip.Addr][]steering.Bucket { return l.node.Away(buckets) })
+}
+
+func ownershipsIn(s *store.Store, buckets uint32) func(context.Context) ([]placement.Ownership, error) {
+	return func(ctx context.Context) ([]placement.Ownership, error) {
+		census, _, err := s.Census(ctx, buckets)
+		return census.Ownerships(buckets), err
+	}
+}
+
+func (g drainGateway) Ownerships(ctx context.Context) ([]placement.Ownership, error) {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	return g.ownerships(ctx)
 }

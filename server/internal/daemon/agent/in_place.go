@@ -168,8 +168,8 @@ func (o socketOps) thawInPlace(id handoff.ID, first *socket) {
 }
 
 // releaseInPlace sends the verdicts, and returns a function that waits until the sockets are harmless. That is not for the loop to call.
-func (l *loop) releaseInPlace(id handoff.ID, all []settlement) (finish func()) {
-	unplugs := requests{step: workerlink.StepRelease, flags: workerlink.InPlace, handoff: id}
+func (l *loop) releaseInPlace(a handoff.Release, all []settlement) (finish func()) {
+	unplugs := requests{step: workerlink.StepRelease, flags: workerlink.InPlace | workerlink.WithReceipt.If(a.Receipt), handoff: a.Handoff}
 	groups := make([]*socket, len(all))
 	for i, s := range all {
 		groups[i] = s.socket

@@ -76,7 +76,7 @@ func (l *loop) hearDeclined(w *worker, d *workerlink.Declined) {
 			kept[socketID(w.port, cookie)] = why
 		}
 	}
-	a := handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason), Kept: kept, Resuming: int(d.Resuming)}
+	a := handoff.Answered{Loan: w.loan(d.Handoff, d.Socket), Declined: declinedBecause(d.Reason), Kept: kept, Resuming: int(d.Resuming), Waiting: int(d.Waiting)}
 	for _, cookie := range d.Delivering {
 		a.Delivering = append(a.Delivering, socketID(w.port, cookie))
 	}

@@ -67,6 +67,8 @@ func (l *loop) perform(action handoff.Action) error {
 		l.yield(a)
 	case handoff.Poll:
 		l.workers[a.Worker].poll(a)
+	case handoff.Ask:
+		l.ask(a)
 	case handoff.PassReceipt:
 		l.workers[a.Worker].passReceipt(a)
 	case handoff.Connect:

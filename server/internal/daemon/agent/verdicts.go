@@ -218,7 +218,7 @@ func (l *loop) release(a handoff.Release) {
 	}
 	var finish func()
 	if lent < len(all) {
-		finish = l.releaseInPlace(a.Handoff, all[lent:])
+		finish = l.releaseInPlace(a, all[lent:])
 	}
 	settleAll[handoff.Release](l, a.Handoff, all[:lent], finish, func(s settlement) {
 		if s.discard { // which was frozen, so this is not the loop

@@ -79,6 +79,6 @@ func (b *Balancer) PassOn(ctx context.Context, r *wire.ShedRequest) (*wire.Empty
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	_, err = b.drainer.ShedIfIdle(ctx, "the drain of "+wire.Caller(ctx), shares)
+	err = b.drainer.PassOn(ctx, "the drain of "+wire.Caller(ctx), shares)
 	return &wire.Empty{}, wire.EncodeFailure(err)
 }

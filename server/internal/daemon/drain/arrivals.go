@@ -20,7 +20,7 @@ import (
 
 // Arrivals is what a target says of the connections that this gateway has moved to it.
 type Arrivals struct {
-	Resuming int           // its servers have yet to take up so many
+	Resuming int           // its servers have yet to take up so many, from any source, if it cannot say which
 	CutOff   reason.Reason // why one of them last ended one, if any has
 	At       time.Time     // when, at the latest
 
@@ -31,27 +31,34 @@ type Arrivals struct {
 const remedyForCutOff = "that server's log says why; another try may lose more"
 
 // askTargets notes whether a target has ended a connection that it got from this operation. It waits for
-// those that are being taken up, but not for a target that cannot say.
+// those that are being taken up or are on trial, but not for a target that cannot say.
 func (op *Operation) askTargets(ctx context.Context) { _ = op.hearTargets(ctx, false) }
 
 // confirmArrivals is askTargets for an operation that is about to report success. It gives a target's
-// agent time to restart, and fails if a server there stays silent.
+// agent time to restart, and fails if that cannot say what has become of some connections.
 func (op *Operation) confirmArrivals(ctx context.Context) error {
-	return op.hearTargets(ctx, !op.automatic && !op.refill && op.gateway.State().Moved > op.before.Moved)
+	return op.hearTargets(ctx, !op.automatic && op.gateway.State().Moved > op.before.Moved)
 }
 
 func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 	op.readReceipts()
-	targets := op.filled
+	targets := slices.Clone(op.filled)
+	for addr, a := range op.credit.accounts {
+		if a != (handoff.Account{}) {
+			targets = append(targets, addr)
+		}
+	}
 	if left := op.before.LeftBehind; len(left) > 0 { // these follow buckets that an earlier operation moved
-		targets = slices.AppendSeq(slices.Clone(targets), maps.Keys(op.gateway.Away(slices.Collect(maps.Keys(left)))))
+		targets = slices.AppendSeq(targets, maps.Keys(op.gateway.Away(slices.Collect(maps.Keys(left)))))
 	}
 	if len(targets) == 0 || op.cutOff != nil {
 		return op.cutOff
 	}
 	patience := stallTimeout
-	if op.deadline > 0 || !insist && op.limit() > 0 {
+	if !insist && op.limit() > 0 {
 		patience = min(patience, op.timeLeft()/4)
+	} else if op.deadline > 0 {
+		patience = min(patience, op.timeLeft()*3/4) // the rest is for saying why
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -69,17 +76,14 @@ func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 		}
 	}
 	_ = op.waitWhile(awaitingReceipts, func() error { asking.Wait(); return nil })
-	if op.cutOff = cmp.Or(lost...); insist && !op.credit.waived {
-		op.awaitReceipts(ctx)
-	}
-	for i, g := range known {
-		if lost[i] != nil {
-			op.cutters = append(op.cutters, g.Peer)
-		}
-	}
+	op.cutOff = cmp.Or(lost...)
+	op.readReceipts()
 	return cmp.Or(op.cutOff, cmp.Or(unknown...))
 }
 
+var noFinding = reason.NoWorker.Because("its agent has no word of them from its servers; look in their logs")
+
+// askTarget cuts a trial short if time is, since those connections have been taken up. No time settles any other.
 func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool) error {
 	begun, patience := time.Now(), handoff.ResumePatience
 	if op.limit() > 0 {
@@ -87,24 +91,31 @@ func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool
 	}
 	var doubt reason.Reason
 	var away bool
-	for pause := 5 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 200*time.Millisecond) {
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
 		a, err := op.gateway.Arrivals(ctx, g.Addr)
+		account := op.gateway.Accounts()[g.Addr]
 		switch away = err != nil; {
+		case account.Ended > 0:
+			return cutOffAt(g, account.Why)
 		case a.CutOff.Given() && a.At.After(op.begun.Add(-op.sinceFirstTry)):
+			op.gateway.Blame(g.Addr, a.CutOff)
 			return cutOffAt(g, a.CutOff)
 		case err != nil && (!insist || !op.isUp(g.Addr)):
 			return nil // if it is down, its clients' fate is that host's
 		case err != nil: // its last answer stands
 			op.waitFor(obstacle{why: reason.Unreachable.Becausef("%s cannot be asked whether it serves the connections that have moved to it", g.Name)})
-		case insist && a.DoubtSince.After(op.begun):
-			doubt = a.Doubt
+		case insist && (a.DoubtSince.After(op.begun) || account.Unanswered > 0):
+			doubt = cmp.Or(a.Doubt, noFinding)
 		default:
 			doubt = reason.Reason{}
 		}
-		if !doubt.Given() && (err == nil && a.Resuming == 0 || time.Since(begun) >= patience) {
+		settled := err == nil && a.Resuming+account.Unanswered+account.OnTrial == 0
+		if !doubt.Given() && (settled || time.Since(begun) >= patience) {
 			break
 		}
-		sleep(ctx, pause)
+		if sleep(ctx, pause); ctx.Err() != nil {
+			break
+		}
 	}
 	switch {
 	case doubt.Given():

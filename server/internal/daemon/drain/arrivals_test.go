@@ -19,14 +19,15 @@ import (
 // A mutedGateway's one target cannot say what became of its arrivals, for a while.
 type mutedGateway struct {
 	unaccounted
-	until       time.Time
-	worker, off bool // only its worker is silent; its host is found to be off in the end
-	then        Arrivals
-	owed        int // connections that it has acknowledged, and sent no receipt for
+	until               time.Time
+	worker, off         bool // only its worker is silent; its host is found to be off in the end
+	then                Arrivals
+	owed                int // connections that it has acknowledged, and sent no receipt for
+	unanswered, onTrial int
 }
 
 func (g mutedGateway) Accounts() map[netip.Addr]handoff.Account {
-	return map[netip.Addr]handoff.Account{{}: {Owed: g.owed}}
+	return map[netip.Addr]handoff.Account{{}: {Owed: g.owed, Unanswered: g.unanswered, OnTrial: g.onTrial}}
 }
 
 func (g mutedGateway) Known() []fleet.Gateway {
@@ -54,6 +55,7 @@ func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
 		want    reason.Code
 	}{
 		"its worker stays away":                     {mutedGateway{worker: true}, time.Hour, reason.NoWorker},
+		"its agent returns, and knows nothing":      {mutedGateway{owed: 1, unanswered: 1}, 5 * time.Second, reason.NoWorker},
 		"its agent returns":                         {mutedGateway{owed: 1}, 5 * time.Second, reason.None},
 		"it returns with a loss":                    {mutedGateway{then: Arrivals{CutOff: reason.CutOff.Because("a panic")}}, 5 * time.Second, reason.CutOff},
 		"its host is off":                           {mutedGateway{off: true, owed: 1}, 3 * time.Second, reason.None},

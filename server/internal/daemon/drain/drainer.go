@@ -45,8 +45,11 @@ type Gateway interface {
 	Handoff(buckets []steering.Bucket, patience int) handoff.Decided
 	// Accounts has each target's receipts since OpenAccounts.
 	Accounts() map[netip.Addr]handoff.Account
-	OpenAccounts()
+	OpenAccounts(handoff.OpenAccounts)
 	WaiveReceipts()
+	// Bars says why nothing may move to some gateways unasked. Blame adds one.
+	Bars() map[netip.Addr]reason.Reason
+	Blame(target netip.Addr, why reason.Reason)
 
 	Traffic() Traffic
 
@@ -61,7 +64,7 @@ type Gateway interface {
 	Probe(context.Context, fleet.Gateway) (placement.Target, error)
 	// ProbeFor is Probe for other services than this gateway offers.
 	ProbeFor(context.Context, fleet.Gateway, []handoff.Demand) (placement.Target, error)
-	// Arrivals asks another gateway what has become of the connections that this one has moved to it.
+	// Arrivals asks another gateway what has become of the connections that this one has moved to it. Accounts then has its answer too.
 	Arrivals(ctx context.Context, target netip.Addr) (Arrivals, error)
 	// Room asks another gateway how many more connections it can take on each port.
 	Room(context.Context, fleet.Gateway) (map[uint16]int, error)
@@ -76,6 +79,8 @@ type Gateway interface {
 	DelayRefusals(time.Duration) error
 	// Away sorts those of the buckets that are elsewhere by their last known owner.
 	Away([]steering.Bucket) map[netip.Addr][]steering.Bucket
+	// Ownerships has every bucket's, by number. In a large fleet that is much for the store to send.
+	Ownerships(context.Context) ([]placement.Ownership, error)
 }
 
 // State is a gateway at one moment.
@@ -117,9 +122,9 @@ type Drainer struct {
 	log     *slog.Logger
 	usual   usualTraffic
 
-	drainBegun atomic.Bool // since Lend last looked
-	lastDrain  atomic.Pointer[Operation]
-	cutters    sync.Map // has each target that has cut clients off since an operator last asked for a move
+	leftService atomic.Bool      // for a drain, since Lend last looked
+	borrowed    placement.Record // how the borrowers of the loan under way have done; only Lend uses this
+	lastDrain   atomic.Pointer[Operation]
 
 	mu       sync.Mutex
 	current  *Operation
@@ -153,8 +158,7 @@ type Request struct {
 
 // Drain starts emptying the gateway, or returns the drain that is under way.
 func (d *Drainer) Drain(ctx context.Context, r Request) (*Operation, error) {
-	d.drainBegun.Store(true)
-	op := &Operation{by: r.By, self: r.Self, isDrain: true, within: r.Within, deadline: r.Deadline, to: r.To, with: r.With, sinceFirstTry: r.SinceFirstTry}
+	op := &Operation{leftService: &d.leftService, by: r.By, self: r.Self, isDrain: true, within: r.Within, deadline: r.Deadline, to: r.To, with: r.With, sinceFirstTry: r.SinceFirstTry}
 	op.goingDown.Store(r.GoingDown)
 	op.hurried.Store(r.Deadline > 0)
 	op.limited.Store(r.limitsHandshakes())

@@ -30,6 +30,7 @@ type Operation struct {
 	within, deadline time.Duration
 	with             []string
 	sinceFirstTry    time.Duration
+	leftService      *atomic.Bool // its Drainer's
 
 	chosen    map[steering.Bucket]steering.Peer // a move's buckets and their targets, if they were chosen for it
 	plannedAt *int                              // State.Moved as they were chosen, if any other move would outdate that
@@ -61,6 +62,7 @@ type Operation struct {
 	record    placement.Record // only its own goroutine writes this, and never during a probe
 
 	unconfirmed atomic.Int64
+	gaveAt      atomic.Int64 // when it last gave buckets away, since begun
 
 	watch       *watchdog          // only its own goroutine writes this
 	emptied     time.Time          // when its last bucket left, if it has; only its own goroutine uses this
@@ -76,7 +78,6 @@ type Operation struct {
 	sent        []steering.Bucket  // those that it has committed; only its own goroutine uses this
 	filled      []netip.Addr       // the gateways that it has given buckets; likewise
 	cutOff      error              // one of them has ended connections; likewise
-	cutters     []steering.Peer    // those that have; likewise
 	sentConns   int                // in those
 	owesEarlier bool               // it is to move what earlier moves left behind, too
 	leftBehind  atomic.Int64       // their connections that are still here, once all have gone
@@ -124,8 +125,10 @@ type Progress struct {
 
 func (op *Operation) start(d *Drainer) {
 	op.gateway, op.begun, op.done = d.gateway, time.Now(), make(chan struct{})
-	op.record = placement.Record{}
-	op.gateway.OpenAccounts()
+	if op.record == nil {
+		op.record = placement.Record{}
+	}
+	op.gateway.OpenAccounts(handoff.OpenAccounts{Continues: op.automatic})
 	op.answerForFirstTry()
 	asked := !op.automatic && !op.refill && op.cutOff == nil
 	if asked {
@@ -133,7 +136,6 @@ func (op *Operation) start(d *Drainer) {
 	}
 	if op.before = d.gateway.State(); asked {
 		d.forgiven = op.before.Abandoned.Count
-		d.cutters.Clear()
 	}
 	op.barred = op.refill && d.hasCutOff(op.before)
 	ctx, cancel := context.WithCancelCause(d.ctx)
@@ -149,9 +151,6 @@ func (op *Operation) start(d *Drainer) {
 			err = ErrStopping // what a stopping agent says proves nothing
 		}
 		err = op.withReasonsNotToRepeat(ctx, err)
-		for _, p := range op.cutters {
-			d.cutters.Store(p, true)
-		}
 		op.gateway.Intend(handoff.Intend{})
 		if err == nil {
 			op.enter(Done)

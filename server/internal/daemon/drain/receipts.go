@@ -1,7 +1,6 @@
 package drain
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -22,6 +21,9 @@ import (
 // receiptsInterval is how often it reads its accounts while there is room. Each reading waits for the agent's loop.
 const receiptsInterval = 10 * time.Millisecond
 
+// untriedAhead is how long before it would be overdue a drain with a limit stops waiting for trials.
+const untriedAhead = 250 * time.Millisecond
+
 var awaitingReceipts = reason.Busy.Because("its targets have yet to say that they serve what has moved")
 
 // A credit is an operation's copy of its accounts, with the handoffs that they do not have yet.
@@ -31,8 +33,9 @@ type credit struct {
 	asking   map[netip.Addr]int // connections in handoffs that are undecided
 	// stayed counts the connections that have been asked for in vain since one last moved. As many more may be
 	// asked for at once, or a paused server would keep its buckets for minutes.
-	stayed int
-	waived bool
+	stayed  int
+	waived  bool
+	untried bool // it has no time for trials, but still waits for receipts
 }
 
 // room is how many more connections may go to a target.
@@ -47,7 +50,11 @@ func (c *credit) room(target netip.Addr) int {
 	for _, conns := range c.asking {
 		all.Awaited += conns
 	}
-	return c.stayed + min(all.Room(), c.accounts[target].Room()-c.asking[target])
+	one := c.accounts[target]
+	if c.untried {
+		one.OnTrial = 0
+	}
+	return c.stayed + min(all.Room(), one.Room()-c.asking[target])
 }
 
 func (c *credit) begin(b placement.Batch) {
@@ -79,7 +86,9 @@ func (op *Operation) updateCredit(pacer *pace.Pace, waiting bool) {
 }
 
 // waiveIfLate stops the waiting for receipts if the power is about to go, or if that would make a drain miss its limit.
+// It gives up trials a little sooner, or the wait for one would cost it the receipts too.
 func (op *Operation) waiveIfLate(pacer *pace.Pace) {
+	op.credit.untried = op.credit.untried || op.limit() > 0 && pacer.Overdue(time.Now().Add(untriedAhead))
 	if !op.credit.waived && (op.isLastChance() || op.limit() > 0 && pacer.Overdue(time.Now())) {
 		op.credit.waived = true
 		op.gateway.WaiveReceipts()
@@ -104,8 +113,8 @@ func (op *Operation) readReceipts() {
 	unconfirmed := 0
 	for addr, a := range c.accounts {
 		unconfirmed += a.Unconfirmed
-		if a.Ended > 0 {
-			op.noteCutOff(op.gatewayAt(addr), a.Why)
+		if a.Ended > 0 && op.cutOff == nil {
+			op.cutOff = cutOffAt(op.gatewayAt(addr), a.Why)
 		}
 	}
 	op.unconfirmed.Store(int64(unconfirmed))
@@ -119,38 +128,8 @@ func (op *Operation) gatewayAt(addr netip.Addr) fleet.Gateway {
 	return fleet.Gateway{Name: addr.String(), Peer: steering.Peer{Addr: addr}}
 }
 
-func (op *Operation) noteCutOff(g fleet.Gateway, why reason.Reason) {
-	if !slices.Contains(op.cutters, g.Peer) {
-		op.cutters = append(op.cutters, g.Peer)
-	}
-	if op.cutOff == nil {
-		op.cutOff = cutOffAt(g, why)
-	}
-}
-
 func cutOffAt(g fleet.Gateway, why reason.Reason) error {
 	return reason.CutOff.Becausef("it was stopped after connections ended as they arrived on %s. Their clients were cut off: %v; %s", g.Name, why, remedyForCutOff)
-}
-
-// awaitReceipts waits for those that are not yet overdue. The last handoffs' may say that connections have ended.
-func (op *Operation) awaitReceipts(ctx context.Context) {
-	if op.limit() > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, op.timeLeft()/4)
-		defer cancel()
-	}
-	for op.readReceipts(); ctx.Err() == nil && op.cutOff == nil && op.credit.awaitsAny(); op.readReceipts() {
-		sleep(ctx, lookAgain)
-	}
-}
-
-func (c *credit) awaitsAny() bool {
-	for _, a := range c.accounts {
-		if a.Awaited > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // noReceipt is for a target that is up, and cannot be asked. It fails if that took connections and never said what became of them.

@@ -26,8 +26,11 @@ func (unaccounted) Inventories(context.Context) func() Inventory {
 	return func() Inventory { return Inventory{} }
 }
 
-func (unaccounted) OpenAccounts()  {}
-func (unaccounted) WaiveReceipts() {}
+func (unaccounted) OpenAccounts(handoff.OpenAccounts) {}
+func (unaccounted) WaiveReceipts()                    {}
+
+func (unaccounted) Bars() map[netip.Addr]reason.Reason { return nil }
+func (unaccounted) Blame(netip.Addr, reason.Reason)    {}
 
 var three = []placement.Target{
 	{Peer: steering.Peer{Addr: netip.MustParseAddr("10.0.0.2")}},
@@ -40,6 +43,7 @@ type receiptedGateway struct {
 	unaccounted
 	bad     []placement.Target
 	lag     time.Duration // of the bad ones, or of all if none is
+	onTrial bool          // and none ever ends
 	planned map[steering.Bucket]netip.Addr
 
 	mu          sync.Mutex
@@ -75,6 +79,9 @@ func (g *receiptedGateway) Handoff(buckets []steering.Bucket, _ int) handoff.Dec
 				a.Ended, a.Why = a.Ended+n, reason.CutOff.Because("it does not know the state")
 			} else {
 				a.Served += n
+			}
+			if g.onTrial {
+				a.OnTrial += n
 			}
 		})
 	})
@@ -147,14 +154,24 @@ func TestADrainPutsItsLimitBeforeItsReceipts(t *testing.T) {
 	})
 }
 
+func TestADrainWithALimitGivesUpTrialsBeforeReceipts(t *testing.T) {
+	const limit = 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		g, op := &receiptedGateway{lag: time.Millisecond, onTrial: true}, &Operation{within: limit}
+		if took := g.drain(t, op, pace.SpreadOver(time.Now(), limit, receipted)); g.moved != receipted || took >= limit || op.credit.waived {
+			t.Errorf("it moved %d in %v, and waived = %t", g.moved, took, op.credit.waived)
+		}
+	})
+}
+
 func TestTheLastReceiptsDoNotUseUpALimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &receiptedGateway{accounts: map[netip.Addr]handoff.Account{{}: {Window: handoff.Window{Awaited: 1}, Unconfirmed: 1}}}
-		op := &Operation{gateway: g, within: time.Second, begun: time.Now()}
+		op := &Operation{gateway: mutedGateway{onTrial: 1}, within: time.Second, begun: time.Now()}
+		op.logStart(slog.New(slog.DiscardHandler))
 		ctx, cancel := context.WithTimeout(t.Context(), op.within)
 		defer cancel()
-		if op.awaitReceipts(ctx); ctx.Err() != nil || op.unconfirmed.Load() != 1 {
-			t.Errorf("after %v, %d are unconfirmed", time.Since(op.begun), op.unconfirmed.Load())
+		if err := op.hearTargets(ctx, true); ctx.Err() != nil || err != nil || time.Since(op.begun) < op.within/4 {
+			t.Errorf("after %v, it says: %v", time.Since(op.begun), err)
 		}
 	})
 }

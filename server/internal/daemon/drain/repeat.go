@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
@@ -50,14 +51,29 @@ func (d *Drainer) hasCutOff(s State) bool {
 
 // MayMoveUnasked returns a test of targets. It is false where a move would repeat one that cut clients off, there or here.
 func (d *Drainer) MayMoveUnasked() func(steering.Peer) bool {
-	s := d.gateway.State()
+	s, may := d.gateway.State(), d.isUnbarred()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	here := d.hasCutOff(s)
-	return func(to steering.Peer) bool { return !here && !d.isCutter(to) }
+	return func(to steering.Peer) bool { return !here && may(to) }
 }
 
-func (d *Drainer) isCutter(p steering.Peer) bool {
-	_, is := d.cutters.Load(p)
-	return is
+func (d *Drainer) isUnbarred() func(steering.Peer) bool {
+	bars := d.gateway.Bars()
+	return func(to steering.Peer) bool { return !bars[to.Addr].Given() }
+}
+
+// checkBars fails if an operation that no operator has asked for would give connections to a gateway that has cut some off.
+func (op *Operation) checkBars(batches []placement.Batch) error {
+	if !op.automatic && !op.refill {
+		return nil
+	}
+	bars := op.gateway.Bars()
+	for _, b := range batches {
+		if why := bars[b.Target.Addr]; why.Given() && b.Conns > 0 {
+			return reason.CutOff.Becausef("an earlier move to %s cut clients off: %v; replace that server, or run 'relay rebalance' to try again",
+				op.gatewayAt(b.Target.Addr).Name, why)
+		}
+	}
+	return nil
 }

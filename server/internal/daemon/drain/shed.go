@@ -36,12 +36,15 @@ func (d *Drainer) Refill(ctx context.Context, by string, shares []balance.Share)
 // ShedIfIdle is Shed for when no operator has asked. It lasts no longer than ctx, gives
 // way to any other operation, and does nothing if one is running.
 func (d *Drainer) ShedIfIdle(ctx context.Context, by string, shares []balance.Share) (Progress, error) {
+	return d.runIfIdle(ctx, newShed(by, shares))
+}
+
+func (d *Drainer) runIfIdle(ctx context.Context, op *Operation) (Progress, error) {
 	d.mu.Lock()
 	if d.busyLocked() {
 		d.mu.Unlock()
 		return Progress{}, nil
 	}
-	op := newShed(by, shares)
 	op.automatic, d.current = true, op
 	op.start(d)
 	d.mu.Unlock()
@@ -50,10 +53,17 @@ func (d *Drainer) ShedIfIdle(ctx context.Context, by string, shares []balance.Sh
 	return op.Progress(), op.Err()
 }
 
-func (d *Drainer) busy() bool {
+// PassOn is ShedIfIdle for another gateway's request, which knows nothing of what this one's servers have done.
+func (d *Drainer) PassOn(ctx context.Context, by string, shares []balance.Share) error {
+	s := d.gateway.State()
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.busyLocked()
+	here := d.hasCutOff(s)
+	d.mu.Unlock()
+	if here && s.Connections > 0 {
+		return reason.CutOff.Becausef("an earlier move cut clients off: %v; %s", s.LastLoss.Why, remedyForAbandoning)
+	}
+	_, err := d.ShedIfIdle(ctx, by, shares)
+	return err
 }
 
 func (d *Drainer) busyLocked() bool { return d.current != nil && !d.current.finished() }
@@ -94,9 +104,12 @@ func (op *Operation) shed(ctx context.Context) error {
 			sleep(ctx, 2*time.Millisecond)
 			continue
 		}
+		if err := op.checkBars(batches); err != nil {
+			return err
+		}
 		r := op.attemptChosen(ctx, batches, pacer, patience)
 		left -= r.buckets
-		if r.buckets == 0 && op.automatic && reason.NoWorker.In(r.trouble) {
+		if r.buckets == 0 && op.automatic && (reason.NoWorker.In(r.trouble) || reason.ConnectionsRefused.In(r.trouble) && patience > 0) {
 			return r.trouble // whoever chose that target will choose again
 		}
 		if r.buckets == 0 && ctx.Err() == nil {

@@ -22,6 +22,7 @@ type bereftGateway struct {
 	unaccounted
 	mended bool
 	loss   Loss
+	bars   map[netip.Addr]reason.Reason
 }
 
 func (g *bereftGateway) State() State {
@@ -37,7 +38,12 @@ func (*bereftGateway) Known() []fleet.Gateway {
 }
 func (*bereftGateway) Traffic() Traffic      { return Traffic{} }
 func (*bereftGateway) Intend(handoff.Intend) {}
-func (*bereftGateway) Retry()                {}
+func (g *bereftGateway) Retry()              { g.bars = nil }
+
+func (g *bereftGateway) Bars() map[netip.Addr]reason.Reason { return g.bars }
+func (g *bereftGateway) Blame(target netip.Addr, why reason.Reason) {
+	g.bars = map[netip.Addr]reason.Reason{target: why}
+}
 
 func (g *bereftGateway) Arrivals(context.Context, netip.Addr) (a Arrivals, _ error) {
 	if !g.mended {

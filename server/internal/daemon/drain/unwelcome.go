@@ -36,6 +36,8 @@ type detour struct {
 	next      time.Time
 }
 
+func newDetour() *detour { return &detour{refusers: map[steering.Bucket][]netip.Addr{}} }
+
 // reroute asks each owner that refuses stragglers to pass their buckets on.
 func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip.Addr]handoff.Unwelcome, idle time.Duration) {
 	// Idleness is not enough to go by, since stragglers that close count as progress.
@@ -53,8 +55,9 @@ func (op *Operation) reroute(ctx context.Context, d *detour, unwelcome map[netip
 		found, _ := op.survey(ctx) // with none, the stragglers' own reason is the one to report
 		well := slices.ContainsFunc(found.targets, func(t placement.Target) bool { return t.Peer.Addr == owner && !t.Trouble.Given() })
 		// If every target rejects the state, none is left, and nobody's clients move for nothing.
+		bars := op.gateway.Bars()
 		targets := slices.DeleteFunc(found.targets, func(t placement.Target) bool {
-			return unwelcome[t.Peer.Addr].Outright || slices.Contains(d.rejecters, t.Peer.Addr)
+			return bars[t.Peer.Addr].Given() || unwelcome[t.Peer.Addr].Outright || slices.Contains(d.rejecters, t.Peer.Addr)
 		})
 		shares := d.plan(owner, u.Loads, targets, op.record)
 		if len(shares) == 0 {

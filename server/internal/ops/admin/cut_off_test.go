@@ -53,3 +53,25 @@ func TestABootRepeatsNoMoveThatCutClientsOff(t *testing.T) {
 		t.Errorf("after an operator's move, a boot ended with %+v", last)
 	}
 }
+
+func TestARebalanceStartsNoMoreSourcesOnceClientsAreCutOff(t *testing.T) {
+	t.Parallel()
+	const sources, each = 8, 180
+	f := agenttest.StartUnhurried(t, 1+sources)
+	for _, g := range f.Gateways[1:] {
+		g.Connect(each)
+	}
+	f.Gateways[0].Worker().Follow(agenttest.Policy{Ends: true})
+	if err := f.Admin().Rebalance(t.Context(), ignore); !reason.CutOff.In(err) {
+		t.Fatalf("it ended with: %v", err)
+	}
+	gave := 0
+	for _, g := range f.Gateways[1:] {
+		if len(g.Connections()) < each {
+			gave++
+		}
+	}
+	if gave > 4 { // so many give at once
+		t.Errorf("%d of %d sources have lost clients", gave, sources)
+	}
+}

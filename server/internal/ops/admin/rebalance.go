@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -156,10 +157,12 @@ func (c *Client) carryOut(ctx context.Context, s survey, requests []*wire.ShedRe
 	}
 
 	failures := make([]error, len(requests))
+	var cutOff atomic.Bool // each source would otherwise find out for itself
 	_ = each(requests, maxShedding, func(i int, r *wire.ShedRequest) error {
-		if r != nil {
+		if r != nil && !cutOff.Load() {
 			r.Refill = total.refill
 			failures[i] = c.shed(ctx, s.gateways[i], r, func(p Progress) { total.update(first+i, p) })
+			cutOff.CompareAndSwap(false, reason.CutOff.In(failures[i]))
 		}
 		return nil
 	})

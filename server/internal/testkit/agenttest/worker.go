@@ -30,6 +30,7 @@ type Policy struct {
 	Keeps   string        // why it declines to yield
 	Rejects string        // why it declines to adopt
 	Closes  int           // how many connections it closes when asked for them, before it yields any
+	Ends    bool          // it cannot carry on with what arrives
 	Delay   time.Duration // how long it takes to answer a poll
 	Late    time.Duration // how long it takes to yield
 	Paced   time.Duration // how far ahead its sockets always have segments in the link's queue, as under fq
@@ -170,6 +171,10 @@ func (w *Worker) hear(m *wl.Message, fd int) {
 				w.kernel.fail("%v is given back in the middle of its dump", c.flow)
 			}
 			c.suspended, c.reported, c.ticket, c.epoch = 0, false, nil, body.Resume.Epoch
+			if w.policy.Ends {
+				w.link.tell(&wl.Message{Body: &wl.Message_Abandoned{Abandoned: &wl.Abandoned{Socket: body.Resume.Socket, Arrived: true}}}, wl.NoFD)
+				w.close(body.Resume.Socket)
+			}
 		}
 	case *wl.Message_Release:
 		if c := w.conns[body.Release.Socket]; c != nil && c.suspended == body.Release.Handoff {

@@ -28,7 +28,8 @@ func Describe(v any) string {
 	if answers, ok := v.(handoff.Answers); ok {
 		return "Answers " + value(answers)
 	}
-	return strings.TrimSpace(reflect.TypeOf(v).Name() + " " + fields(reflect.ValueOf(v)))
+	described := reflect.Indirect(reflect.ValueOf(v))
+	return strings.TrimSpace(described.Type().Name() + " " + fields(described))
 }
 
 func fields(v reflect.Value) string {
