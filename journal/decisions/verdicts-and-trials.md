@@ -28,6 +28,7 @@ The target's separate lists of arrivals and of missing workers are gone, and so 
 **Wrong guesses.**
 - A bar first stopped stragglers too. The simulation found in 1 schedule of 300 that a worker which merely crashed left them on their holder for good. They are now tried at intervals that double.
 - A record whose connections had all ended was closed before it had shut the window, so `Retire` fed 500 of 500 clients to a release that panics. The script of [V5e](../bugs/V5e-feeding-a-bad-release.md) caught it.
+- `relay status` at first named every trial as what a drain was waiting for, and a test's hook took that line for one more drain. A wait is now named once it has outlasted any trial.
 - Three more fields on each `Conn` put an idle connection over 1 KiB. They fit in the socket's padding.
 
 **Cost.** Each drain, move, loan and `Retire` that moves a connection takes a second longer, or three. On a busy machine, 3,000 quiet clients drained in 1.4 s if their handlers read, 3.9 s if they only waited on `Moving`, and 7.5 s if they first slept for 1.5 s. A test of a hundred drains went from 52 s to 131 s. Under `--deadline` nothing is held.

@@ -23,8 +23,8 @@ import (
 const (
 	// trialTime is how long connections are watched once they have all been taken up.
 	trialTime = time.Second
-	// quietTrialTime takes its place if some handlers only wait. One that is busy looking up its session looks the same.
-	quietTrialTime = 3 * time.Second
+	// LongestTrial takes its place if some handlers only wait. One that is busy looking up its session looks the same.
+	LongestTrial = 3 * time.Second
 	// ResumePatience is how long a move waits for connections whose fate cannot fail it.
 	ResumePatience = 10 * time.Second
 	// maxReceiptPause is the longest wait before a worker that has yet to take some up is asked again.
@@ -253,7 +253,7 @@ func (n *Node) pollShare(s *share) {
 	s.poll = &barrier{poll: Poll{ListKept: true, StayedFor: time.Hour, Arrived: s.sockets}, heard: func(a Answered) {
 		s.poll, s.nextTry, s.takenUp = nil, n.now+min((n.now-d.at)/2, maxReceiptPause), a.Resuming == 0
 		if s.takenUp && a.Waiting > 0 {
-			d.trial = quietTrialTime
+			d.trial = LongestTrial
 		}
 		n.sendReceipt(d)
 	}}

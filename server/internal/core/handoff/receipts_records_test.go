@@ -59,7 +59,7 @@ func TestATargetWatchesWhatItsWorkerHasTakenUp(t *testing.T) {
 			n.Step(c.at, ev)
 		}
 		c.want.Port, c.want.Conns = vip.Port(), 1
-		if f := audit(n, quietTrialTime, q); !f.Final || !slices.Equal(f.Counts, []Count{c.want}) {
+		if f := audit(n, LongestTrial, q); !f.Final || !slices.Equal(f.Counts, []Count{c.want}) {
 			t.Errorf("%s: it found %+v", name, f)
 		}
 	}

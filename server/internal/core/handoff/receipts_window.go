@@ -97,7 +97,7 @@ func (a *account) summary(now time.Duration) Account {
 			if now < r.at+ReceiptTimeout {
 				out.Awaited += r.conns
 			}
-		case !a.proven && now < r.takenUpAt+quietTrialTime+ReceiptTimeout:
+		case !a.proven && now < r.takenUpAt+LongestTrial+ReceiptTimeout:
 			out.OnTrial += r.conns - r.ended
 		}
 	}

@@ -26,6 +26,14 @@ const untriedAhead = 250 * time.Millisecond
 
 var awaitingReceipts = reason.Busy.Because("its targets have yet to say that they serve what has moved")
 
+// noticedAfter is how long a wait lasts before it is called an obstacle. Every move waits for a trial.
+func noticedAfter(why reason.Reason) time.Duration {
+	if why == awaitingReceipts {
+		return handoff.LongestTrial + time.Second
+	}
+	return noticeable
+}
+
 // A credit is an operation's copy of its accounts, with the handoffs that they do not have yet.
 type credit struct {
 	accounts map[netip.Addr]handoff.Account

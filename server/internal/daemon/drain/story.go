@@ -106,7 +106,7 @@ func (s *story) waitWhile(why reason.Reason, f func() error) error {
 	select {
 	case err := <-done:
 		return err
-	case <-time.After(noticeable):
+	case <-time.After(noticedAfter(why)):
 	}
 	s.waitFor(obstacle{why: why})
 	defer s.waitFor()
