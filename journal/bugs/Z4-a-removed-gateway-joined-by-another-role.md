@@ -11,6 +11,9 @@
 
 An exit was the other choice for the daemon. But systemd would start it again at once, and a running node is meant to keep its clients until it has a new certificate.
 
+**A wrong step.** At first the daemon judged its certificate before it had read any rule. One that was started by hand with an operator's then waited for the layout for ever, and never said that it lacked a capability.
+`TestMistakesGetClearErrorsAndCostNoConnection` hung on that.
+
 **Tests.** `TestADaemonHasNoConnectionWhileItsOwnRoleIsRevoked`, `TestAHostDoesNotJoinInARoleThatItHasLost`, `TestARemovedGatewayStaysOutThoughItsHostKeepsAMemberOfTheStore`.
 
 **Cost.** A daemon whose certificate never had its role used to half work, if that had the role operator. Now it waits, and its log says why.

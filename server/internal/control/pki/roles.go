@@ -61,8 +61,9 @@ func (id *Identity) Play(role fleet.Roles) {
 	id.peers.plays = role
 }
 
+// checkOwnRole waits for the fleet's rules, which come before any joining. Until then a daemon can start, and say what else is wrong with its host.
 func (id *Identity) checkOwnRole() error {
-	if id.peers.plays == 0 {
+	if id.peers.plays == 0 || id.rules.Load() == nil {
 		return nil
 	}
 	return id.Demand(id.Certificate(), id.peers.plays)
