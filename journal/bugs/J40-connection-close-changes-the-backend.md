@@ -12,7 +12,8 @@ Neither happens without `http`.
 **Cause.** The edge asks for the close [so that an unread body cannot pass for a request](three-gaps-in-the-edges-routes.md). Node then closes as soon as it has answered, and Go no longer drains the body, so its kernel resets.
 The edge also took a close in the middle of an accepted body for a clean end, and acknowledged and dropped the rest.
 
-**Fixed.** A backend that leaves before the end of a body that it has accepted has failed, and its client is reset after the response. `TestAClientIsResetIfItsBackendAcceptsABodyAndLeavesBeforeItsEnd` shows it.
+**Fixed.** A backend that leaves before the end of a body that it has accepted has failed, and its client is reset after the response. Our first fix covered only a response that was whole. The next tester lost the same upload behind a 202 with no length, so one rule now covers both. A backend that closes only its half, and reads on, is taken for one that has left.
+`TestAClientIsResetIfItsBackendAcceptsABodyAndLeavesBeforeItsEnd` shows it.
 
 **Open.** The upload is still cut. If all of it had left the edge before the answer came, the client is not told. nginx does the same by default. `TestAnUploadThatCrossesItsEarlyAnswerIsReadOrItsClientIsTold` is expected to fail.
 

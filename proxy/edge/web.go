@@ -162,8 +162,8 @@ func (p *pair) passResponse(buffer, out []byte) (bool, error) {
 	case w.Stage == http1.Idle: // it has closed, or has answered what nobody asked
 		p.dropLeg()
 		return true, nil
-	case w.Stage == http1.Answered: // the same, though it has accepted a body that goes on: a clean end would say that it had all of that
-		leg.ended, leg.failed = true, true
+	case w.Stage == http1.Answered: // the same, while a body that it has accepted goes on
+		p.endResponse()
 		return true, nil
 	}
 	w.reused = w.reused && len(in) == 0
@@ -202,8 +202,8 @@ func (p *pair) endExchange(spokeOn bool) {
 // endResponse is for a backend that has ended its connection, and not its response.
 func (p *pair) endResponse() {
 	switch w := p.web; {
-	case w.Stage == http1.Answering && p.leg.failed:
-		p.leg.ended = true
+	case w.Stage >= http1.Answering && (p.leg.failed || w.Accepted && w.Sending()): // a clean end would say that it had the whole body
+		p.leg.ended, p.leg.failed = true, true
 	case w.Stage == http1.Answering: // the response ends so, or its own length shows that it is cut short
 		p.client.failed = p.client.failed || passEnd(&p.leg, &p.client) != nil
 		p.beginClosing()

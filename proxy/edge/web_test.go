@@ -248,15 +248,18 @@ func TestAfterAnEarlyAnswerTheBodyGoesOnOnlyIfItWasAccepted(t *testing.T) {
 
 func TestAClientIsResetIfItsBackendAcceptsABodyAndLeavesBeforeItsEnd(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
-		const request, response = "POST / HTTP/1.1|Host: a|Content-Length: 3|@Connection: close||", "HTTP/1.1 202 Yes|Content-Length: 0|Connection: close||"
-		client := s.dial()
-		s.say(client, strings.Replace(request, "Connection: close|", "", 1))
-		backend := s.accept()
-		s.hear(backend, request)
-		s.say(backend, response)
-		check(t, backend.Close())
-		s.hear(client, response)
-		expectEnd(t, client, syscall.ECONNRESET)
+		const request = "POST / HTTP/1.1|Host: a|Content-Length: 3|@Connection: close||"
+		for _, length := range []string{"Content-Length: 2|", "Content-Length: 3|", ""} {
+			response := "HTTP/1.1 202 Yes|" + length + "Connection: close||ok"
+			client := s.dial()
+			s.say(client, strings.Replace(request, "Connection: close|", "", 1))
+			backend := s.accept()
+			s.hear(backend, request)
+			s.say(backend, response)
+			check(t, backend.Close())
+			s.hear(client, response)
+			expectEnd(t, client, syscall.ECONNRESET)
+		}
 	})
 }
 
