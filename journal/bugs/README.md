@@ -153,6 +153,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [J4: a half-closed subscriber was closed by its backend's restart](J4-a-half-close-in-a-restart.md)
 - [J5: a subscriber heard nothing while it waited for a turn](J5-waiting-for-a-turn.md)
 - [J6: a reply overtook publications while the log was away](J6-a-reply-in-the-logs-outage.md)
+- [J7 and J8: a cut counted as idle](J7-a-cut-counted-as-idle.md)
+- [J9: a client that had half-closed escaped the limits](J9-a-closed-pair-escaped-the-limits.md)
 - [J40: the `Connection: close` that the edge adds changes what a backend does](J40-connection-close-changes-the-backend.md)
 - [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
@@ -232,6 +234,9 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [L40: the proxy cut 256 KiB out of the middle of an upload](L40-a-hole-in-an-upload.md)
 - [L41: Tidewater dropped its last replies to a WebSocket client that half-closed](L41-a-half-closed-websocket.md)
 - [M1: a cession filled the gate's map of flows, and ended the agent](M1-a-full-map-ended-the-agent.md)
+- [M2: a share of a million buckets hung its successors](M2-many-buckets-hung-the-successors.md)
+- [M3: closed sockets filled the agent](M3-sweeps-fell-behind.md)
+- [M6: planners without the store kept a failover waiting](M6-planners-without-the-store.md)
 - [N13: a store that answers reads, and takes no writes](N13-health-is-a-write.md)
 - [N14: files and lists as people save and type them](N14-files-as-they-are-saved.md)
 - [N17: a NATS of your own discarded young messages](N17-no-max-bytes.md)
@@ -252,6 +257,14 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [O24: a proxy started without the secret that its file gave](O24-a-secret-that-systemd-passes-over.md)
 - [O26: a front's drain failed because other fronts' went first](O26-a-front-that-lost-a-race.md)
 - [P40: a loan ended a slow drain early](P40-a-loan-ended-a-slow-drain.md)
+- [R1: a drain exited 0 when resumed handlers closed after a second](R1-a-timer-said-served.md)
+- [R2: a failure after `Close` was not reported](R2-closing-first-hid-a-loss.md)
+- [R3: a release that said goodbye to each arrival passed for a good one](R3-a-goodbye-counted-as-serving.md)
+- [R4: a new agent's blank answer was taken for a good one](R4-a-new-agents-blank-answer.md)
+- [R5: `Retire` returned nil though another gateway had cut its clients off](R5-retire-and-a-loan.md)
+- [R6 and R7: buckets went back to a release that cut their clients off](R6-R7-what-returned-to-a-bad-release.md)
+- [R8: a rebalance went on after clients were cut off](R8-a-rebalance-went-on.md)
+- [R9, R10, R14 and R15: a loan lacked rules that a drain has](R9-R10-R14-R15-loans-that-lost-their-way.md)
 - [S1: a client could forge `Resumed`](S1-forged-resumed.md)
 - [S2: a health check answered itself for ever](S2-health-check-loop.md)
 - [S3: strangers used up descriptors](S3-silent-strangers.md)

@@ -127,6 +127,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Wire 5: upgrading from 6ddb613d, and deleting the way from 0.2.0](upgrading-from-6ddb613d.md)
 - [Upgrading from a real release](upgrading-from-a-real-release.md)
 - [The urgent byte, and testing repair against a twin](urgent-byte.md)
+- [A move is good only once its target has accounted for it](verdicts-and-trials.md)
 - [Versions, and upgrading in place](versions.md)
 - [Wake-ups, and what a burst is](wake-ups.md)
 - [The WAN emulator](wan-emulator.md)

@@ -53,6 +53,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [Serving, the hub's batches, and the proxy's replies](serving-and-the-proxys-replies.md)
 - [Testers](testers.md)
 - [Tests that were changed while the new work was tried](tests-changed-while-testing.md)
+- [The agent's bounds](the-agents-bounds.md)
 - [A second reading of the fixes for V13b, V32, V57, V5f, K19g and P40](the-fixes-of-known-losses.md)
 - [The rebuilt handoff, tried from outside](the-rebuilt-handoff.md)
 - [Three clean hosts](three-clean-hosts.md)
