@@ -12,6 +12,9 @@ func Forbidden(ctx context.Context, agent string, question *Check) ([]string, er
 	return answer.GetForbidden(), err
 }
 
+// ErrTooOld says that the agent does not know the question.
+var ErrTooOld = errors.New("the agent is too old to say")
+
 // Ask puts a question to the agent at a path.
 func Ask(ctx context.Context, agent string, question *Check) (*Checked, error) {
 	c, err := new(net.Dialer).DialContext(ctx, "unix", agent)
@@ -28,7 +31,7 @@ func Ask(ctx context.Context, agent string, question *Check) (*Checked, error) {
 	case err != nil:
 		return nil, err
 	case m.GetChecked() == nil:
-		return nil, errors.New("the agent is too old to say")
+		return nil, ErrTooOld
 	default:
 		return m.GetChecked(), nil
 	}

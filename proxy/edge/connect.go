@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -60,7 +59,7 @@ func (p *pair) tryBackends(r *rule) error {
 	search := r.pool.Search(addrOf(p.client.conn).Addr())
 	for attempt, ok := search.Next(); ok; attempt, ok = search.Next() {
 		began := time.Now()
-		switch leg, err := r.dial(p.client.conn, p.handshake, attempt); {
+		switch leg, err := dial(p.client.conn, p.handshake, attempt); {
 		case err == nil:
 			p.greeting = nil
 			p.setIdleFor(0)
@@ -88,7 +87,7 @@ func addrOf(conn net.Conn) netip.AddrPort {
 }
 
 // dial returns a leg that is ready for the client's bytes. No move comes between its steps.
-func (r *rule) dial(client relay.Conn, handshake func() header.TLS, attempt pool.Attempt) (relay.Conn, error) {
+func dial(client relay.Conn, handshake func() header.TLS, attempt pool.Attempt) (relay.Conn, error) {
 	ctx := context.WithValue(attempt.Worthwhile, worker.HostLimit{}, limitDial)
 	if attempt.MustMove {
 		ctx = context.WithValue(ctx, worker.NotFromHost{}, true)
@@ -100,16 +99,16 @@ func (r *rule) dial(client relay.Conn, handshake func() header.TLS, attempt pool
 	leg := plain
 	socketOf(plain).JoinPair()
 	socketOf(plain).ResetOnClose(true) // so one that fails here also leaves its room to the next at once
-	if r.ProxyProtocol {
+	if attempt.Settings.ProxyProtocol {
 		// A backend that has spoken and then reset has answered this client, who must hear it.
-		if _, err = plain.Write(header.For(client, handshake())); err != nil && r.BackendTLS == nil && socketOf(plain).HasInput() {
+		if _, err = plain.Write(header.For(client, handshake())); err != nil && attempt.Settings.BackendTLS == nil && socketOf(plain).HasInput() {
 			return plain, nil
 		}
 	}
-	if err == nil && r.BackendTLS != nil {
+	if err == nil && attempt.Settings.BackendTLS != nil {
 		greeting, cancel := awake.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		leg, err = relaytls.Client(greeting, plain, withProtocolOf(client, attempt.TLS()))
+		leg, err = relaytls.Client(greeting, plain, attempt.TLS(protocolOf(client)))
 	}
 	if err != nil {
 		_ = plain.Close()
@@ -122,14 +121,10 @@ func limitDial(ctx context.Context) (context.Context, context.CancelFunc) {
 	return awake.WithTimeout(ctx, dialTimeout)
 }
 
-// withProtocolOf has config offer the backend what ALPN settled with the client.
-func withProtocolOf(client relay.Conn, config *tls.Config) *tls.Config {
+// protocolOf returns what ALPN has settled with a client.
+func protocolOf(client relay.Conn) string {
 	if secure, ok := client.(*relaytls.Conn); ok {
-		if protocol := secure.ConnectionState().NegotiatedProtocol; protocol != "" {
-			if config.NextProtos = []string{protocol}; protocol == "http/1.0" { // many that serve it name only 1.1
-				config.NextProtos = append(config.NextProtos, "http/1.1")
-			}
-		}
+		return secure.ConnectionState().NegotiatedProtocol
 	}
-	return config
+	return ""
 }

@@ -3,6 +3,7 @@
 //
 //	edge.go      listeners, reloads and the stop
 //	route.go     one listener's settings; rule.go has its `routes`, each with a pool
+//	lookup.go    the names of their backends
 //	handshake.go  a client's TLS; greeting.go routes one whose TLS is passed through
 //	connect.go   a pair's dial, PROXY header and TLS to the backend
 //	pair.go      its bytes and half-closes; failure.go has its resets
@@ -52,6 +53,7 @@ type Edge struct {
 	// Log is the access log.
 	Log accesslog.Log
 
+	made      time.Time
 	listen    func(network, address string) (relay.Listener, error)
 	listeners map[string]*listener        // by Route.Listen
 	serving   atomic.Pointer[[]*listener] // those of them that have a route
@@ -62,6 +64,12 @@ type Edge struct {
 
 	sinceDelivery func(socket) time.Duration // a test cannot make the kernel's own times pass
 	maxHeadTime   time.Duration              // nor would it wait so long
+
+	// These go on through a reload that leaves them as they were.
+	retirements map[pool.Entry]context.CancelFunc
+	withPairs   atomic.Pointer[[]*route] // those of the listeners, and the last of each that was removed
+	idleTimeout time.Duration            // the shortest
+	stopClock   context.CancelFunc
 
 	retiring errgroup.Group
 	patience context.Context // of the listeners that are retiring, and of the patrol
@@ -74,6 +82,7 @@ type listener struct {
 	route     atomic.Pointer[route]
 	metrics   listenerMetrics
 	reach     reach.Watcher
+	unwatch   context.CancelFunc
 	reporting sync.Once
 	name      string // its Route.Listen
 	endsTLS   bool
@@ -86,7 +95,7 @@ type listener struct {
 
 // New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
 func New(listen func(network, address string) (relay.Listener, error)) *Edge {
-	e := &Edge{listen: listen, sinceDelivery: socket.SinceDelivery, maxHeadTime: maxHeadTime, SinceLapse: func() (time.Duration, bool) { return 0, false }}
+	e := &Edge{made: time.Now(), listen: listen, sinceDelivery: socket.SinceDelivery, maxHeadTime: maxHeadTime, SinceLapse: func() (time.Duration, bool) { return 0, false }}
 	e.serving.Store(new([]*listener))
 	e.patience, e.giveUp = context.WithCancel(context.Background())
 	go e.pairs.patrol(e.patience)
@@ -95,11 +104,24 @@ func New(listen func(network, address string) (relay.Listener, error)) *Edge {
 
 // Apply serves new clients by these routes, or returns an error and changes nothing. Pairs keep their backends.
 func (e *Edge) Apply(routes []Route) error {
-	started := e.startAll(routes) // first, since a port that is open gets clients
+	found := e.LookUp(routes)
+	defer found.Release()
+	if err := e.checkNames(routes, found); err != nil {
+		return err
+	}
+	var started []*route
+	for _, r := range routes {
+		started = append(started, e.start(r)) // first, since a port that is open gets clients
+	}
+	for _, r := range started {
+		for _, p := range r.newPools(e.current(r.Listen)) {
+			p.AwaitChecks()
+		}
+	}
 	next, err := e.open(routes)
 	if err != nil {
 		for _, r := range started {
-			r.stop()
+			r.yieldTo(e.current(r.Listen))
 		}
 		return err
 	}
@@ -109,11 +131,7 @@ func (e *Edge) Apply(routes []Route) error {
 		if serving = append(serving, l); r.MaxPerSource > 0 {
 			e.pairs.countSources(l)
 		}
-		if last := l.route.Swap(r); last != nil {
-			last.stop()
-			l.watchBackends(r)
-		} else {
-			l.watchBackends(r)
+		if l.use(r) {
 			go l.serve()
 		}
 		l.setFormer(false)
@@ -123,22 +141,25 @@ func (e *Edge) Apply(routes []Route) error {
 	for _, l := range serving {
 		l.reporting.Do(func() { go l.keepReporting() })
 	}
-	e.retireBackends(started)
-	e.watchIdleness(started)
 	for address, l := range e.listeners {
 		l.setFormer(true)
-		l.route.Swap(e.start(Route{Listen: address, TLS: l.route.Load().TLS})).stop()
+		l.use(l.route.Load().removed())
 		if e.servingAt(l.Addr()) != nil {
 			e.retire(l)
 			continue
 		}
 		// A listener with no route stays open, and resets the new clients that no other would serve. Its pairs can then still move, here too.
 		// If it retired, the agent would take the process to be stopping, and send the pairs of every port away.
-		next[address] = l
+		next[address], started = l, append(started, l.route.Load().former)
 	}
 	e.listeners = next
+	e.retireBackends(started)
+	e.watchIdleness(started)
 	return nil
 }
+
+// Backends returns all that any route lists. Any goroutine may call it.
+func (e *Edge) Backends() []*pool.Backend { return e.backends.Listed() }
 
 // servingAt returns the listener with a route that listens at all of addr, if there is one. As in the kernel, one that names its address comes first.
 func (e *Edge) servingAt(addr net.Addr) (everywhere *listener) {
@@ -253,6 +274,7 @@ func (l *listener) serve() {
 func (e *Edge) retire(l *listener) {
 	e.retiring.Go(func() error {
 		defer l.route.Load().stop()
+		defer l.unwatch()
 		return l.Retire(e.patience)
 	})
 }

@@ -48,7 +48,7 @@ func TestABackendThatSpeaksAndResetsBeforeTheHeaderIsHeard(t *testing.T) {
 		r := new(Edge).start(w.route).rules[0]
 		search := r.pool.Search(addrOf(client).Addr())
 		attempt, _ := search.Next()
-		leg, err := r.dial(lateClient{client, func() {
+		leg, err := dial(lateClient{client, func() {
 			sayAndReset(t, w.accept(), words)
 			await(t, "the reset", func() bool { return hasEnded(t, relay.Legs(client)[0]) })
 		}}, func() (none header.TLS) { return none }, attempt)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -28,19 +29,26 @@ func (l *listener) noteRefusal(client net.Conn, err error) {
 	}
 }
 
-// watchIdleness runs the clock, and ends the idle pairs, for as long as these routes are in use. It does nothing if none has a timeout.
+// watchIdleness runs the clock, and ends the idle pairs, until the next call. It does nothing if no route has a timeout.
 func (e *Edge) watchIdleness(routes []*route) {
-	var strictest *route
+	var shortest time.Duration
 	for _, r := range routes {
-		if r.IdleTimeout > 0 && (strictest == nil || r.IdleTimeout < strictest.IdleTimeout) {
-			strictest = r
+		if r.IdleTimeout > 0 && (shortest == 0 || r.IdleTimeout < shortest) {
+			shortest = r.IdleTimeout
 		}
 	}
-	if strictest == nil {
+	if shortest == e.idleTimeout {
+		return // a clock that is started again loses part of a tick
+	} else if e.idleTimeout != 0 {
+		e.stopClock()
+	}
+	if e.idleTimeout = shortest; shortest == 0 {
 		return
 	}
-	between := uint32(max(1, min(strictest.IdleTimeout/idleLooks, time.Minute)/limit.Tick))
-	go e.clock.Run(strictest.inUse, func(now uint32) {
+	var running context.Context
+	running, e.stopClock = context.WithCancel(e.patience)
+	between := uint32(max(1, min(shortest/idleLooks, time.Minute)/limit.Tick))
+	go e.clock.Run(running, func(now uint32) {
 		if now%between == 0 {
 			e.endIdle()
 		}

@@ -13,18 +13,28 @@ import (
 // retiredLook is how often a retired backend is looked at for pairs, since more may move here.
 const retiredLook = time.Second
 
-// retireBackends starts to send away the clients of each entry that is retired. Listeners that have the same one share its rate.
+// retireBackends sends away the clients of each entry that is retired, until a call whose routes lack it. Listeners that have the same one share its rate.
 func (e *Edge) retireBackends(routes []*route) {
-	begun := map[pool.Entry]bool{}
+	e.withPairs.Store(&routes)
+	next := map[pool.Entry]context.CancelFunc{}
 	for _, r := range routes {
 		for _, entry := range r.entries() {
-			if entry.Retire != 0 && !begun[entry] {
-				begun[entry] = true
-				sharing := slices.DeleteFunc(slices.Clone(routes), func(r *route) bool { return !slices.Contains(r.entries(), entry) })
-				go e.sendAway(r.inUse, entry, sharing)
+			if entry = (pool.Entry{Address: entry.Address, Retire: entry.Retire}); entry.Retire == 0 || next[entry] != nil {
+				continue
+			}
+			if next[entry] = e.retirements[entry]; next[entry] == nil {
+				ctx, cancel := context.WithCancel(e.patience)
+				next[entry] = cancel
+				go e.sendAway(ctx, entry)
 			}
 		}
 	}
+	for entry, cancel := range e.retirements {
+		if next[entry] == nil {
+			cancel()
+		}
+	}
+	e.retirements = next
 }
 
 func (r *route) entries() (all []pool.Entry) {
@@ -34,12 +44,18 @@ func (r *route) entries() (all []pool.Entry) {
 	return all
 }
 
-func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) {
+func (e *Edge) sendAway(ctx context.Context, entry pool.Entry) {
 	pace := rate.NewLimiter(entry.Retire, 1+int(entry.Retire/100)) // a timer is too coarse for each of thousands a second
 	for ctx.Err() == nil {
-		if retired := retiredIn(routes, entry); len(retired) > 0 {
-			// A pair that reads HTTP may go to another backend while it waits for its turn.
-			isDue := func(p *pair) bool { return retired.has(p) && e.pairs.has(p) && !p.client.socket.IsDelivering() }
+		routes := e.withPairs.Load()
+		if retired := retiredIn(*routes, entry); len(retired) > 0 {
+			// While a pair waits for its turn, there may be a reload, and one that reads HTTP may go to another backend.
+			isDue := func(p *pair) bool {
+				if now := e.withPairs.Load(); now != routes {
+					routes, retired = now, retiredIn(*now, entry)
+				}
+				return retired.has(p) && e.pairs.has(p) && !p.client.socket.IsDelivering()
+			}
 			for _, p := range e.pairs.all() {
 				if !isDue(p) {
 					continue
@@ -55,15 +71,15 @@ func (e *Edge) sendAway(ctx context.Context, entry pool.Entry, routes []*route) 
 	}
 }
 
-// A retirement is the backends with pairs that each route retires by one entry.
-type retirement map[*route][]*pool.Backend
+// A retirement is the backends with pairs that each listener retires by one entry.
+type retirement map[string][]*pool.Backend
 
 func retiredIn(routes []*route, entry pool.Entry) retirement {
 	retired := retirement{}
 	for _, r := range routes {
 		for _, rule := range r.rules {
-			if backends := rule.pool.Retired(entry); len(backends) > 0 && slices.Contains(rule.Backends, entry) {
-				retired[r] = append(retired[r], backends...)
+			if backends := rule.pool.Retired(entry); len(backends) > 0 {
+				retired[r.Listen] = append(retired[r.Listen], backends...)
 			}
 		}
 	}
@@ -72,8 +88,8 @@ func retiredIn(routes []*route, entry pool.Entry) retirement {
 
 // has spares a pair whose own rule still sends clients to its backend.
 func (retired retirement) has(p *pair) bool {
-	m, r := p.backend.Load(), p.listener.routeFor(p.client.conn)
-	if m == nil || !slices.Contains(retired[r], m.Backend) {
+	m, r := p.backend.Load(), p.listener.routeFor(p.client.conn).forPairs()
+	if m == nil || !slices.Contains(retired[r.Listen], m.Backend) {
 		return false
 	}
 	own := r.poolOf(p.match())

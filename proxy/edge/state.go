@@ -18,7 +18,7 @@ var format = layer.Format{Name: "relay-edge", Version: 1}
 // A state is a pair between workers. Its bytes travel with its sockets. It depends
 // on no setting, so a worker serves a pair whose backend it has never heard of.
 type state struct {
-	backend     string // empty if it has yet to dial
+	backend     string // as it was listed, so perhaps a name; empty if it has yet to dial
 	legTLS      byte   // the version of the leg's own state, or zero if it has no TLS
 	client, leg progress
 	web         *web // it is among what every build reads, so that one which knows no HTTP refuses the pair
@@ -49,7 +49,7 @@ func (p *pair) Save() ([]byte, error) {
 	}
 	if m := p.backend.Load(); m != nil {
 		p.noteDelivery()
-		s.backend, s.idle, s.rule = m.Address(), p.idleFor(), p.match()
+		s.backend, s.idle, s.rule = m.ListedAs(), p.idleFor(), p.match()
 	}
 	if secure, ok := p.leg.conn.(*relaytls.Conn); ok {
 		s.legTLS = relaytls.StateVersion()
@@ -91,7 +91,7 @@ func (p *pair) restore(saved []byte) error {
 		}
 	}
 	p.setIdleFor(s.idle)
-	p.attach(leg, p.listener.edge.backends.Arrive(addrOf(leg)), s.rule) // s.backend may be a name
+	p.attach(leg, p.listener.edge.backends.Arrive(addrOf(leg), s.backend), s.rule)
 	return nil
 }
 

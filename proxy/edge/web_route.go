@@ -11,7 +11,7 @@ import (
 // route gives the pair a leg to a backend of the request's rule. That is the one that it has, if it will do.
 func (p *pair) route(request *http1.Request) error {
 	lookUp := func() (*rule, error) {
-		return p.listener.routeFor(p.client.conn).ruleForRequest(Match{SNI: p.serverName()}, request)
+		return p.listener.routeFor(p.client.conn).forPairs().ruleForRequest(Match{SNI: p.serverName()}, request)
 	}
 	chosen, err := lookUp()
 	if err != nil {

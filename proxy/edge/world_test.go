@@ -94,7 +94,7 @@ func poolOf(addresses ...string) (s pool.Settings) {
 }
 
 func (e *Edge) pairsTo(backend net.Listener) int64 {
-	m := e.backends.Arrive(netip.MustParseAddrPort(backend.Addr().String()))
+	m := e.backends.Arrive(netip.MustParseAddrPort(backend.Addr().String()), backend.Addr().String())
 	m.Release()
 	return m.Pairs()
 }

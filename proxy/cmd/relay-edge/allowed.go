@@ -6,44 +6,102 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater/relay/internal/workerlink"
 	"github.com/tidewater/relay/proxy/edge"
+	"github.com/tidewater/relay/proxy/edge/pool"
 )
 
-// askTimeout is for looking the backends up, and again for the agent's answer.
-const askTimeout = 2 * time.Second
+const (
+	// askTimeout is for the agent's answer.
+	askTimeout = 2 * time.Second
+	// askInterval is between questions about the backends that are in use. A name may move, and the agent's list may change.
+	askInterval = 2 * time.Second
+	// maxAsked is how many backends the agent takes in one question.
+	maxAsked = 4096
+)
 
-// checkAllowed returns an error if the agent would refuse to dial a backend, and says whether that leaves a listener with none.
-// An agent that cannot be asked forbids nothing: the edge must serve without one.
-func (s *settings) checkAllowed() (leavesNone bool, _ error) {
-	addrs := s.lookUpBackends()
-	question := &workerlink.Check{AnyUser: s.onlyCheck} // whoever checks the settings may not be who will serve them
-	warnOfBackends(addrs)
-	for _, own := range addrs {
-		for _, addr := range own {
-			question.Backends = append(question.Backends, addr.String())
-		}
-	}
+// An asker finds out which backends the agent allows.
+type asker struct {
+	edge     *edge.Edge
+	anyUser  bool        // whoever checks the settings may not be who will serve them
+	answered atomic.Bool // so this host has an agent
+}
+
+var errUnchecked = errors.New("cannot check that the agent allows the backends")
+
+// forbidden returns errUnchecked if this host has an agent, and it does not answer. With none, nothing is forbidden.
+func (a *asker) forbidden(addresses []string) (all []string, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
-	refused, err := workerlink.Forbidden(ctx, agentPath(), question)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("cannot check that the agent allows the backends", "error", err)
+	for some := range slices.Chunk(addresses, maxAsked) {
+		refused, err := workerlink.Forbidden(ctx, agentPath(), &workerlink.Check{AnyUser: a.anyUser, Backends: some})
+		switch {
+		case err == nil:
+			a.answered.Store(true)
+			all = append(all, refused...)
+		case errors.Is(err, workerlink.ErrTooOld), !a.answered.Load() && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)):
+			return nil, nil
+		default:
+			return nil, fmt.Errorf("%w: %w; try again once relay-agent runs", errUnchecked, err)
+		}
 	}
-	isAllowed := func(backend string) bool {
-		return len(addrs[backend]) == 0 || slices.ContainsFunc(addrs[backend], func(addr netip.AddrPort) bool { return !slices.Contains(refused, addr.String()) })
+	return all, nil
+}
+
+// keepAsking has the edge take a backend to be down while the agent forbids it.
+func (a *asker) keepAsking(ctx context.Context) {
+	for ctx.Err() == nil {
+		backends := a.edge.Backends()
+		var addresses []string
+		for _, b := range backends {
+			addresses = append(addresses, b.Address())
+		}
+		if refused, err := a.forbidden(addresses); err == nil {
+			for _, b := range backends {
+				b.SetForbidden(slices.Contains(refused, b.Address()))
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(askInterval):
+		}
+	}
+}
+
+// check returns an error if the agent would refuse to dial a backend, and says whether that leaves a listener with none.
+// If the agent is away, the addresses that are in use pass.
+func (a *asker) check(routes []edge.Route, found edge.Names) (leavesNone bool, _ error) {
+	addrs := map[string][]netip.AddrPort{}
+	var asked []string
+	for _, r := range routes {
+		for _, e := range dialled(r) {
+			addrs[e.Address] = found.Addrs(e)
+			for _, addr := range addrs[e.Address] {
+				asked = append(asked, addr.String())
+			}
+		}
+	}
+	warnOfBackends(addrs)
+	refused, err := a.forbidden(asked)
+	if err != nil && !a.areInUse(asked) {
+		return false, err
+	}
+	isAllowed := func(e pool.Entry) bool {
+		own := addrs[e.Address]
+		return len(own) == 0 || slices.ContainsFunc(own, func(addr netip.AddrPort) bool { return !slices.Contains(refused, addr.String()) })
 	}
 	var forbidden []string
-	for _, r := range s.routes {
+	for _, r := range routes {
 		leavesNone = leavesNone || len(dialled(r)) > 0 && !slices.ContainsFunc(dialled(r), isAllowed)
-		forbidden = append(forbidden, slices.DeleteFunc(dialled(r), isAllowed)...)
+		for _, e := range slices.DeleteFunc(dialled(r), isAllowed) {
+			forbidden = append(forbidden, e.Address)
+		}
 	}
 	if slices.Sort(forbidden); len(forbidden) == 0 {
 		return false, nil
@@ -52,56 +110,37 @@ func (s *settings) checkAllowed() (leavesNone bool, _ error) {
 		strings.Join(slices.Compact(forbidden), ", "))
 }
 
+func (a *asker) areInUse(addresses []string) bool {
+	allowed := map[string]bool{}
+	for _, b := range a.edge.Backends() {
+		allowed[b.Address()] = !b.IsForbidden()
+	}
+	return !slices.ContainsFunc(addresses, func(address string) bool { return !allowed[address] })
+}
+
 // dialled leaves out the backends that are retired.
-func dialled(r edge.Route) (addresses []string) {
+func dialled(r edge.Route) (all []pool.Entry) {
 	for _, rule := range r.AllRules() {
-		for _, e := range rule.Backends {
-			if e.Retire == 0 {
-				addresses = append(addresses, e.Address)
-			}
-		}
+		all = append(all, rule.Backends...)
 	}
-	return addresses
+	return slices.DeleteFunc(all, func(e pool.Entry) bool { return e.Retire != 0 })
 }
 
-// lookUpBackends returns the addresses of each. A name that cannot be looked up just now has none.
-func (s *settings) lookUpBackends() map[string][]netip.AddrPort {
-	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
-	defer cancel()
-	var (
-		lookups sync.WaitGroup
-		mu      sync.Mutex
-		addrs   = map[string][]netip.AddrPort{}
-	)
-	for _, r := range s.routes {
-		for _, backend := range dialled(r) {
-			lookups.Go(func() {
-				host, port, _ := splitAddress(backend) // load has checked it
-				ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-				var own []netip.AddrPort
-				for _, ip := range ips {
-					own = append(own, netip.AddrPortFrom(ip.Unmap(), port))
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				addrs[backend] = own
-			})
-		}
-	}
-	lookups.Wait()
-	return addrs
-}
-
-// loadToStart is load, for a new process. That has no last settings to keep, so it starts if every listener has some backend that is allowed.
-func loadToStart(args []string) (*settings, error) {
+// loadToStart is load, for a new process. That has no last settings to keep, so it starts unless the agent forbids all of some listener's backends.
+func loadToStart(args []string) (*process, error) {
 	s, err := load(args)
 	if err != nil {
 		return nil, err
 	}
-	leavesNone, err := s.checkAllowed()
-	if err != nil && !leavesNone && !s.onlyCheck {
+	p := newProcess(edge.New(edge.Listening.Listen))
+	p.settings, p.asker.anyUser, p.found = s, s.onlyCheck, p.edge.LookUp(s.routes)
+	switch leavesNone, err := p.asker.check(s.routes, p.found); {
+	case err == nil || leavesNone || s.onlyCheck:
+		return p, err
+	case errors.Is(err, errUnchecked):
+		slog.Warn("serving all the same", "error", err)
+	default:
 		slog.Error("serving from the other backends", "error", err)
-		return s, nil
 	}
-	return s, err
+	return p, nil
 }

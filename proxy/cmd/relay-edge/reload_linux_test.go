@@ -31,9 +31,9 @@ func TestTheUnitsReloadFailsUnlessAllWasApplied(t *testing.T) {
 	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer taken.Close()
-	p := &process{metrics: new(metricsServer), edge: edge.New(func(network, _ string) (relay.Listener, error) {
+	p := newProcess(edge.New(func(network, _ string) (relay.Listener, error) {
 		return relay.ListenConfig{Agent: t.TempDir() + "/none"}.Listen(network, "127.0.0.1:0")
-	})}
+	}))
 	for _, metrics := range []string{"", taken.Addr().String(), ""} {
 		os.Args = []string{"relay-edge", "--listen", "127.0.0.1:80", "--backend", "127.0.0.1:1", "--metrics", metrics}
 		reload := exec.CommandContext(ctx, "/bin/sh", "-ec", string(script))

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -59,7 +60,7 @@ func (c Check) Run(ctx context.Context) (Verdict, error) {
 	_, _ = io.WriteString(tcp, c.Header) // the next step finds out
 	conn := tcp
 	if c.TLS != nil {
-		secure := tls.Client(tcp, c.TLS())
+		secure := tls.Client(tcp, c.config())
 		defer secure.Close()
 		if err := secure.HandshakeContext(ctx); err != nil {
 			return Unreachable, err
@@ -69,7 +70,7 @@ func (c Check) Run(ctx context.Context) (Verdict, error) {
 	if c.Path == "" {
 		err = stay(conn, leastStay+2*time.Since(began))
 	} else {
-		err = c.get(conn)
+		err = c.get(ctx, conn)
 	}
 	switch {
 	case err == nil:
@@ -78,6 +79,21 @@ func (c Check) Run(ctx context.Context) (Verdict, error) {
 		return Unreachable, err
 	}
 	return Unwilling, err
+}
+
+// config offers what a client's leg would. A GET is in HTTP/1.1, unless clients use only HTTP/2.
+func (c Check) config() *tls.Config {
+	config := c.TLS()
+	switch {
+	case c.Path == "":
+	case slices.Contains(config.NextProtos, "http/1.1"):
+		config.NextProtos = []string{"http/1.1"}
+	case slices.Contains(config.NextProtos, "h2"):
+		config.NextProtos = []string{"h2", "http/1.1"}
+	default:
+		config.NextProtos = nil
+	}
+	return config
 }
 
 // IsAlert reports whether err is a TLS alert from the peer.
@@ -95,23 +111,45 @@ func stay(conn net.Conn, d time.Duration) error {
 	return nil
 }
 
-func (c Check) get(conn net.Conn) error {
-	request, err := http.NewRequest(http.MethodGet, "http://backend"+c.Path, nil)
+func (c Check) get(ctx context.Context, conn net.Conn) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://backend"+c.Path, nil)
 	if err != nil {
 		return err
 	}
 	request.Host, request.Close = c.Host, true
 	request.Header.Set("User-Agent", "relay-edge")
-	_ = request.Write(conn) // the answer may say why it failed
-	for answer := bufio.NewReader(io.LimitReader(conn, maxAnswer)); ; {
-		response, err := http.ReadResponse(answer, request) //nolint:bodyclose // that would wait for a body, and the connection is closed
-		switch {
-		case err != nil:
-			return fmt.Errorf("GET %s: %w", c.Path, err)
-		case response.StatusCode >= 400:
-			return fmt.Errorf("GET %s: it answers %d", c.Path, response.StatusCode)
-		case response.StatusCode >= 200:
-			return nil
-		}
+	ask := askHTTP1
+	if secure, ok := conn.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol == "h2" {
+		ask = askHTTP2
 	}
+	if status, err := ask(conn, request); err != nil {
+		return fmt.Errorf("GET %s: %w", c.Path, err)
+	} else if status >= 400 {
+		return fmt.Errorf("GET %s: it answers %d", c.Path, status)
+	}
+	return nil
+}
+
+func askHTTP1(conn net.Conn, request *http.Request) (status int, _ error) {
+	_ = request.Write(conn) // the answer may say why it failed
+	for answer := bufio.NewReader(io.LimitReader(conn, maxAnswer)); status < 200; {
+		response, err := http.ReadResponse(answer, request) //nolint:bodyclose // that would wait for a body, and the connection is closed
+		if err != nil {
+			return 0, err
+		}
+		status = response.StatusCode
+	}
+	return status, nil
+}
+
+func askHTTP2(conn net.Conn, request *http.Request) (status int, _ error) {
+	transport := http.Transport{
+		DialTLSContext:    func(context.Context, string, string) (net.Conn, error) { return conn, nil },
+		ForceAttemptHTTP2: true, MaxResponseHeaderBytes: maxAnswer,
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
 }

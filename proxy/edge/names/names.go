@@ -1,12 +1,17 @@
 // Package names keeps the addresses of backends' names, so that no client waits for DNS or fails with it.
+//
+//	names.go    who follows which name
+//	look.go     what one look-up may change
+//	system.go   the host's resolver
 package names
 
 import (
 	"context"
-	"log/slog"
-	"net"
+	"maps"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 )
 
@@ -15,41 +20,65 @@ const (
 	interval = 5 * time.Second
 	// retry takes its place while a name has no address.
 	retry = time.Second
-	// firstWait is how long a new name may hold up a start or a reload.
-	firstWait = 5 * time.Second
+	// firstWait bounds [Follower.Await]. It outlasts one query that is never answered, by resolv.conf's defaults.
+	firstWait = 15 * time.Second
 )
 
-// A Resolver returns a host's addresses. If strict, it fails unless it has an answer for each IP family.
-type Resolver func(ctx context.Context, host string, strict bool) ([]netip.Addr, error)
+// A Book looks each name up for as long as anybody follows it. Its zero value is ready to use.
+type Book struct {
+	Resolver Resolver // nil for the system's
 
-// System is the host's own Resolver.
-func System(ctx context.Context, host string, strict bool) ([]netip.Addr, error) {
-	return (&net.Resolver{StrictErrors: strict}).LookupNetIP(ctx, "ip", host)
+	mu    sync.Mutex
+	names map[string]*name
 }
 
-// Follow calls changed whenever host's addresses differ from the last, which are at first the known ones, until ctx ends.
-// They are sorted, and there is always one: while look-ups fail, the last answer stands.
-// If none is known, Follow waits a few seconds for the first look-up.
-func (r Resolver) Follow(ctx context.Context, host string, known []netip.Addr, changed func([]netip.Addr)) {
+type name struct {
+	host  string
+	tried context.Context // ends with its first addresses, or its first look-up
+	stop  context.CancelFunc
+
+	// Under the book's lock.
+	addrs     []netip.Addr
+	followers map[*Follower]struct{}
+}
+
+// A Follower is one use of a name.
+type Follower struct {
+	book    *Book
+	name    *name
+	changed func()
+}
+
+// Follow does not wait. It calls changed from another goroutine, whenever the addresses have changed.
+func (b *Book) Follow(host string, changed func()) *Follower {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	host = strings.ToLower(host)
+	if b.names == nil {
+		b.names = map[string]*name{}
+	}
+	if b.names[host] == nil {
+		b.names[host] = b.begin(host)
+	}
+	f := &Follower{b, b.names[host], changed}
+	f.name.followers[f] = struct{}{}
+	return f
+}
+
+func (b *Book) begin(host string) *name {
+	ctx, stop := context.WithCancel(context.Background())
 	first, tried := context.WithTimeout(ctx, firstWait)
-	if len(known) > 0 {
-		tried()
+	n := &name{host: host, tried: first, stop: stop, followers: map[*Follower]struct{}{}}
+	l := &looker{Resolver: b.Resolver, host: host, changed: func(addrs []netip.Addr) { b.set(n, addrs); tried() }}
+	if l.Resolver == nil {
+		l.Resolver = System{"/etc/resolv.conf"}
 	}
 	go func() {
-		defer tried()
-		for failing := false; ctx.Err() == nil; {
-			found, err := r.lookUp(ctx, host, known)
-			if err != nil && !failing && ctx.Err() == nil {
-				slog.Warn("cannot look up a backend; its last addresses serve", "name", host, "addresses", known, "error", err)
-			}
-			if failing = err != nil; len(found) > 0 && !slices.Equal(found, known) {
-				slog.Info("a backend's name has new addresses", "name", host, "addresses", found)
-				known = found
-				changed(found)
-			}
+		for ctx.Err() == nil {
+			l.look(ctx)
 			tried()
 			pause := interval
-			if len(known) == 0 {
+			if len(l.addrs) == 0 {
 				pause = retry
 			}
 			select {
@@ -58,22 +87,40 @@ func (r Resolver) Follow(ctx context.Context, host string, known []netip.Addr, c
 			}
 		}
 	}()
-	<-first.Done()
+	return n
 }
 
-// lookUp is strict only for a name that has had both families, since some servers never answer for the one that a name lacks.
-func (r Resolver) lookUp(ctx context.Context, host string, known []netip.Addr) (found []netip.Addr, _ error) {
-	addrs, err := r(ctx, host, HasBothFamilies(known))
-	for _, addr := range addrs {
-		if addr = addr.Unmap(); !addr.IsUnspecified() { // that is a filter's way to say no, and would reach this host
-			found = append(found, addr)
-		}
+func (b *Book) set(n *name, addrs []netip.Addr) {
+	b.mu.Lock()
+	n.addrs = addrs
+	followers := slices.Collect(maps.Keys(n.followers))
+	b.mu.Unlock()
+	for _, f := range followers {
+		f.changed()
 	}
-	slices.SortFunc(found, netip.Addr.Compare)
-	return slices.Compact(found), err
 }
 
-// HasBothFamilies reports whether some of addrs are IPv4, and some IPv6.
-func HasBothFamilies(addrs []netip.Addr) bool {
-	return slices.ContainsFunc(addrs, netip.Addr.Is4) && slices.ContainsFunc(addrs, netip.Addr.Is6)
+// Addrs are sorted. Once there is one, there always is.
+func (f *Follower) Addrs() []netip.Addr {
+	f.book.mu.Lock()
+	defer f.book.mu.Unlock()
+	return f.name.addrs
+}
+
+// Await waits for the name's first look-up, if that is still under way.
+func (f *Follower) Await(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-f.name.tried.Done():
+	}
+}
+
+// Stop forgets the name, if this was its last follower.
+func (f *Follower) Stop() {
+	f.book.mu.Lock()
+	defer f.book.mu.Unlock()
+	if delete(f.name.followers, f); len(f.name.followers) == 0 && f.book.names[f.name.host] == f.name {
+		f.name.stop()
+		delete(f.book.names, f.name.host)
+	}
 }

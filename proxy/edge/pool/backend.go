@@ -1,7 +1,9 @@
 package pool
 
 import (
+	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +27,10 @@ type Backend struct {
 	text  string
 	pairs atomic.Int64 // those that are dialling it too
 	pools int          // that list it, under the registry's lock
-	guest Member       // is what a pair that moved here has, since no pool chose for it
+	// guests has a key for each Entry.Address that has stood for it, under the same lock.
+	// The value is what a pair that moved here has, since no pool chose for it.
+	guests    map[string]*Member
+	forbidden atomic.Bool // the agent would refuse to dial it
 
 	pairsNow, downNow prometheus.Gauge
 	failures          prometheus.Counter
@@ -38,6 +43,12 @@ func (b *Backend) Address() string { return b.text }
 // Pairs counts those that it has, or that are dialling it.
 func (b *Backend) Pairs() int64 { return b.pairs.Load() }
 
+// SetForbidden says whether the agent would refuse to dial it. A check needs no permission, so it cannot tell.
+func (b *Backend) SetForbidden(is bool) { b.forbidden.Store(is) }
+
+// IsForbidden returns what was last set.
+func (b *Backend) IsForbidden() bool { return b.forbidden.Load() }
+
 // Release stops counting a pair.
 func (b *Backend) Release() { b.count(-1) }
 
@@ -48,19 +59,46 @@ func (b *Backend) count(more int64) {
 
 // A Registry has every backend that a pool lists, or that has pairs. Its zero value is ready to use.
 type Registry struct {
-	Resolver names.Resolver // nil for the system's
+	Names names.Book
 
 	mu       sync.Mutex
 	backends map[netip.AddrPort]*Backend
 }
 
-// Arrive counts a pair that has moved here.
-func (r *Registry) Arrive(addr netip.AddrPort) *Member {
+// Arrive counts a pair that has moved here, and was dialled for an entry with the address listedAs.
+func (r *Registry) Arrive(addr netip.AddrPort, listedAs string) *Member {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b := r.at(addr)
 	b.count(1)
-	return &b.guest
+	return b.guest(listedAs)
+}
+
+func (b *Backend) guest(listedAs string) *Member {
+	if b.guests[listedAs] == nil {
+		b.guests[listedAs] = &Member{Backend: b, listedAs: listedAs}
+	}
+	return b.guests[listedAs]
+}
+
+// knownAs returns the backends for which an entry's address stands or has stood, in order.
+func (r *Registry) knownAs(address string) (all []*Backend) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, b := range r.backends {
+		if b.guests[address] != nil {
+			all = append(all, b)
+		}
+	}
+	slices.SortFunc(all, func(a, b *Backend) int { return a.addr.Compare(b.addr) })
+	return all
+}
+
+// Listed returns the backends that some pool lists.
+func (r *Registry) Listed() []*Backend {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(r.backends)), func(b *Backend) bool { return b.pools == 0 })
 }
 
 func (r *Registry) at(addr netip.AddrPort) *Backend {
@@ -71,16 +109,17 @@ func (r *Registry) at(addr netip.AddrPort) *Backend {
 		r.backends = map[netip.AddrPort]*Backend{}
 	}
 	text := addr.String()
-	b := &Backend{addr: addr, text: text, warnings: rate.Sometimes{Interval: 10 * time.Second}}
+	b := &Backend{addr: addr, text: text, guests: map[string]*Member{}, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 	b.pairsNow, b.downNow, b.failures = pairsNow.WithLabelValues(text), downNow.WithLabelValues(text), failuresTotal.WithLabelValues(text)
-	b.guest.Backend, r.backends[addr] = b, b
+	r.backends[addr] = b
 	return b
 }
 
-func (r *Registry) list(addr netip.AddrPort) *Backend {
+func (r *Registry) list(addr netip.AddrPort, as string) *Backend {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b := r.at(addr)
+	b.guest(as)
 	b.pools++
 	return b
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater/relay/proxy/edge/balance"
 	"github.com/tidewater/relay/proxy/edge/health"
+	"github.com/tidewater/relay/proxy/edge/names"
 )
 
 var client = netip.MustParseAddr("192.0.2.1")
@@ -30,9 +31,12 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func start(t *testing.T, r *Registry, s Settings, last *Pool) *Pool {
-	p := r.Start(t.Name(), s, last)
+func start(t *testing.T, r *Registry, s Settings) *Pool {
+	p := r.Start(t.Name(), s)
 	t.Cleanup(p.Stop)
+	for _, f := range p.names {
+		f.Await(t.Context())
+	}
 	return p
 }
 
@@ -61,22 +65,35 @@ type zone struct{ addrs atomic.Value }
 
 func (z *zone) registry(addrs string) *Registry {
 	z.addrs.Store(addrs)
-	return &Registry{Resolver: func(context.Context, string, bool) (all []netip.Addr, err error) {
-		for _, text := range strings.Fields(z.addrs.Load().(string)) {
-			all = append(all, netip.MustParseAddr(text))
+	return &Registry{Names: names.Book{Resolver: z}}
+}
+
+func (*zone) FullNames(host string) []string { return []string{host} }
+
+func (z *zone) LookUp(_ context.Context, network, _ string) (all []netip.Addr, _ error) {
+	texts := strings.Fields(z.addrs.Load().(string))
+	if len(texts) == 0 {
+		return nil, errors.New("no answer")
+	}
+	for _, text := range texts {
+		if addr := netip.MustParseAddr(text); addr.Is4() == (network == "ip4") {
+			all = append(all, addr)
 		}
-		if len(all) == 0 {
-			err = errors.New("no answer")
-		}
-		return all, err
-	}}
+	}
+	return all, nil
+}
+
+func (m *Member) now() standing {
+	m.pool.mu.Lock()
+	defer m.pool.mu.Unlock()
+	return m.standing
 }
 
 func TestANameStandsForItsAddressesAndOutlastsDNS(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var z zone
 		r, s := z.registry(""), Settings{Backends: []Entry{{Address: "app:80"}}}
-		p := start(t, r, s, nil)
+		p := start(t, r, s)
 		expectChosen(t, p, "")
 		for _, step := range [][2]string{
 			{"10.0.0.1 10.0.0.2", "10.0.0.1:80 10.0.0.2:80"},
@@ -87,7 +104,8 @@ func TestANameStandsForItsAddressesAndOutlastsDNS(t *testing.T) {
 			time.Sleep(6 * time.Second)
 			expectChosen(t, p, step[1])
 		}
-		expectChosen(t, start(t, r, s, p), "10.0.0.2:80 10.0.0.3:80")
+		p.Update(s)
+		expectChosen(t, p, "10.0.0.2:80 10.0.0.3:80")
 		if len(r.backends) != 2 {
 			t.Errorf("it remembers %d backends", len(r.backends))
 		}
@@ -97,23 +115,23 @@ func TestANameStandsForItsAddressesAndOutlastsDNS(t *testing.T) {
 func TestARetiredAddressGetsNoClientThoughANameHasIt(t *testing.T) {
 	retired := Entry{Address: "10.0.0.1:80", Retire: 1}
 	r := new(zone).registry("10.0.0.1 10.0.0.2")
-	p := start(t, r, Settings{Backends: []Entry{{Address: "app:80"}, retired}}, nil)
+	p := start(t, r, Settings{Backends: []Entry{{Address: "app:80"}, retired}})
 	search := p.Search(client)
 	a, _ := search.Next()
 	search.Failed(a, 0, errors.New("refused"))
 	if next, ok := search.Next(); ok || a.Address() != "10.0.0.2:80" {
 		t.Fatal(a, next)
 	}
-	if m := r.Arrive(netip.MustParseAddrPort(retired.Address)); !slices.Equal(p.Retired(retired), []*Backend{m.Backend}) {
+	if m := r.Arrive(netip.MustParseAddrPort(retired.Address), retired.Address); !slices.Equal(p.Retired(retired), []*Backend{m.Backend}) {
 		t.Error("a pair that has moved here would stay")
 	}
 }
 
 func TestABackupServesOnlyWhileNoOtherIsSound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := start(t, new(Registry), Settings{Backends: []Entry{{Address: "10.0.0.9:80", Backup: true}, {Address: "10.0.0.1:80"}, {Address: "10.0.0.2:80"}}}, nil)
+		p := start(t, new(Registry), Settings{Backends: []Entry{{Address: "10.0.0.9:80", Backup: true}, {Address: "10.0.0.1:80"}, {Address: "10.0.0.2:80"}}})
 		expectChosen(t, p, "10.0.0.1:80 10.0.0.2:80")
-		p.members[1].turn(health.Unwilling, errors.New("503"))
+		p.members[1].turn(standing{}.after(health.Unwilling))
 		expectChosen(t, p, "10.0.0.2:80")
 		var order []string
 		search := p.Search(client)
@@ -135,7 +153,7 @@ func TestABackupServesOnlyWhileNoOtherIsSound(t *testing.T) {
 func TestANameWithBothFamiliesIsDialledInTheOneThatCanMove(t *testing.T) {
 	for _, policy := range []balance.Policy{balance.LeastConnections, balance.RoundRobin, balance.Source} {
 		for movable, want := range map[string]int{"10.": 2, "[": 2, "neither": 4} {
-			p := start(t, new(zone).registry("10.0.0.1 10.0.0.2 fd00::1 fd00::2"), Settings{Backends: []Entry{{Address: "app:80"}}, Balance: policy}, nil)
+			p := start(t, new(zone).registry("10.0.0.1 10.0.0.2 fd00::1 fd00::2"), Settings{Backends: []Entry{{Address: "app:80"}}, Balance: policy})
 			used := map[string]int64{}
 			for i := range 100 {
 				search := p.Search(netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}))
@@ -167,7 +185,8 @@ func TestHealthChecksTakeABackendOutAndPutItBack(t *testing.T) {
 	flaky, status := startWeb(t)
 	sound, _ := startWeb(t)
 	r, s := new(Registry), Settings{Backends: []Entry{{Address: flaky}, {Address: sound}}, CheckInterval: 10 * time.Millisecond, CheckHTTP: "/"}
-	p := start(t, r, s, nil)
+	p := start(t, r, s)
+	p.AwaitChecks()
 	p.members[1].count(1000)
 	search := p.Search(client)
 	dialling, _ := search.Next()
@@ -180,7 +199,7 @@ func TestHealthChecksTakeABackendOutAndPutItBack(t *testing.T) {
 		t.Error("the gateway is blamed for the backend's answer")
 	}
 
-	p = start(t, r, s, p)
+	p.Update(s)
 	search = p.Search(client)
 	first, _ := search.Next()
 	search.tried = append(search.tried, first.Member)
@@ -193,16 +212,16 @@ func TestHealthChecksTakeABackendOutAndPutItBack(t *testing.T) {
 
 func TestASuspectIsCheckedAtOnce(t *testing.T) {
 	flaky, status := startWeb(t)
-	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: flaky}}, CheckInterval: time.Hour, CheckHTTP: "/"}, nil)
+	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: flaky}}, CheckInterval: time.Hour, CheckHTTP: "/"})
 	m := p.members[0]
-	await(t, "the first check", func() bool { _, checked := m.standing(); return checked })
+	await(t, "the first check", func() bool { return m.now().checked })
 	status.Store(http.StatusServiceUnavailable)
 	m.Suspect()
-	await(t, "it to be down", func() bool { verdict, _ := m.standing(); return verdict == health.Unwilling })
+	await(t, "it to be down", func() bool { return m.now().verdict == health.Unwilling })
 }
 
 func TestAFailedDialChangesNoOtherClientsBackendBySource(t *testing.T) {
-	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: "10.0.0.1:80"}, {Address: "10.0.0.2:80"}}, Balance: balance.Source}, nil)
+	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: "10.0.0.1:80"}, {Address: "10.0.0.2:80"}}, Balance: balance.Source})
 	search := p.Search(client)
 	own, _ := search.Next()
 	search.Failed(own, 10*time.Second, errors.New("timed out"))
@@ -213,7 +232,7 @@ func TestAFailedDialChangesNoOtherClientsBackendBySource(t *testing.T) {
 }
 
 func TestAFailedDialLeavesLaterPairsAbleToMove(t *testing.T) {
-	p := start(t, new(zone).registry("10.0.0.1 fd00::1"), Settings{Backends: []Entry{{Address: "app:80"}}}, nil)
+	p := start(t, new(zone).registry("10.0.0.1 fd00::1"), Settings{Backends: []Entry{{Address: "app:80"}}})
 	for range 2 {
 		search := p.Search(client)
 		a, _ := search.Next()
@@ -236,7 +255,8 @@ func TestABackendThatRefusesIsTakenOutAndPutBack(t *testing.T) {
 	name, _ := syscall.Getsockname(fd)
 	flaky := fmt.Sprint("127.0.0.1:", name.(*syscall.SockaddrInet4).Port)
 	sound, _ := startWeb(t)
-	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: flaky}, {Address: sound}}, CheckInterval: 20 * time.Millisecond}, nil)
+	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: flaky}, {Address: sound}}, CheckInterval: 20 * time.Millisecond})
+	p.AwaitChecks()
 	p.members[1].count(1000)
 	await(t, "it to be passed over", func() bool { return chosen(p, 1) == sound })
 	search := p.Search(client)

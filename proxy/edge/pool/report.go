@@ -9,25 +9,30 @@ import (
 func (p *Pool) Report(route string) (all []*workerlink.BackendReport) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	add := func(e Entry, address string, pairs int64, is workerlink.BackendReport_Health) {
-		all = append(all, &workerlink.BackendReport{Route: route, Address: address, Health: is, Backup: e.Backup, Connections: uint32(pairs)})
+	add := func(backup bool, address string, pairs int64, is workerlink.BackendReport_Health) {
+		all = append(all, &workerlink.BackendReport{Route: route, Address: address, Health: is, Backup: backup, Connections: uint32(pairs)})
 	}
 	for _, m := range p.members {
 		switch {
+		case m.IsForbidden():
+			add(m.backup, m.text, m.Pairs(), workerlink.BackendReport_DOWN)
 		case !m.checked:
-			add(m.entry, m.text, m.Pairs(), workerlink.BackendReport_UNCHECKED)
+			add(m.backup, m.text, m.Pairs(), workerlink.BackendReport_UNCHECKED)
 		case m.verdict == health.Up && !m.unheard:
-			add(m.entry, m.text, m.Pairs(), workerlink.BackendReport_UP)
+			add(m.backup, m.text, m.Pairs(), workerlink.BackendReport_UP)
 		default:
-			add(m.entry, m.text, m.Pairs(), workerlink.BackendReport_DOWN)
+			add(m.backup, m.text, m.Pairs(), workerlink.BackendReport_DOWN)
 		}
 	}
 	for _, e := range p.settings.Backends {
-		if len(p.addrs[e.Address]) == 0 {
-			add(e, e.Address, 0, workerlink.BackendReport_DOWN)
+		if len(e.Addrs(p.names)) == 0 {
+			add(e.Backup, e.Address, 0, workerlink.BackendReport_DOWN)
 		}
-		for _, b := range p.retired[e.Address] {
-			add(e, b.text, b.Pairs(), workerlink.BackendReport_RETIRED)
+		if e.Retire == 0 {
+			continue
+		}
+		for _, b := range p.registry.knownAs(e.Address) {
+			add(e.Backup, b.text, b.Pairs(), workerlink.BackendReport_RETIRED)
 		}
 	}
 	return all

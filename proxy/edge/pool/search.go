@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -35,8 +36,17 @@ type Search struct {
 // An Attempt is a backend to dial. It counts as a pair until its Release, or the search's Failed or PutOff.
 type Attempt struct {
 	*Member
+	Settings   *Settings       // those under which it was chosen
 	Worthwhile context.Context // ends if the backend goes down while another is left to try
 	MustMove   bool            // it may not be dialled from the host
+}
+
+// TLS returns the config for its connection, which offers the client's protocol, if any. Its settings must have BackendTLS.
+func (a Attempt) TLS(protocol string) *tls.Config {
+	if protocol == "" {
+		return a.Settings.tlsFor(a.Member, nil)
+	}
+	return a.Settings.tlsFor(a.Member, []string{protocol})
 }
 
 // Search begins one.
@@ -60,7 +70,7 @@ func (s *Search) Next() (Attempt, bool) {
 		return Attempt{}, false
 	}
 	m.count(1)
-	a := Attempt{m, m.noWorse, !s.fromHost && (m.hasTwins || s.putOff != nil)}
+	a := Attempt{m, s.pool.settings, m.noWorse, !s.fromHost && (m.hasTwins || s.putOff != nil)}
 	if len(s.tried) >= len(s.pool.members)-1 {
 		a.Worthwhile = context.Background()
 	}
@@ -91,7 +101,9 @@ func (s *Search) choose() *Member {
 // rank counts what speaks against a member. Each fault outweighs all those after it.
 func (s *Search) rank(m *Member, now time.Time) (rank int) {
 	shunned := s.shuns(m) // a pair that can never move is worse than a dial that may fail again
-	for _, fault := range [...]bool{m.verdict == health.Unreachable, m.verdict == health.Unwilling, shunned || now.Before(m.avoidUntil), m.entry.Backup, shunned} {
+	for _, fault := range [...]bool{
+		m.IsForbidden(), m.verdict == health.Unreachable || m.unheard, m.verdict == health.Unwilling, shunned || now.Before(m.avoidUntil), !m.checked, m.backup, shunned,
+	} {
 		if rank *= 2; fault {
 			rank++
 		}
@@ -118,7 +130,7 @@ func (s *Search) Failed(a Attempt, took time.Duration, err error) {
 	a.failures.Inc()
 	a.warnings.Do(func() { slog.Warn("cannot connect to a backend", "backend", a.text, "error", err) })
 	s.tried = append(s.tried, a.Member)
-	if s.pool.settings.Balance == balance.Source {
+	if a.Settings.Balance == balance.Source {
 		return // no other process knows of this dial, and all must choose alike
 	}
 	s.pool.mu.Lock()

@@ -21,51 +21,75 @@ const suspicion = 10 * time.Second
 // knockTimeout lets one SYN be lost.
 const knockTimeout = 2 * time.Second
 
-var errNoAddress = errors.New("no backend has an address")
+var (
+	errNoAddress = errors.New("no backend has an address")
+	errForbidden = errors.New("the agent does not allow it; add it to allow-backend")
+)
 
-// followMembers starts the checks of the new members, and ends those of the ones that are left out.
-func (p *Pool) followMembers(next []*Member) {
-	if p.settings.CheckInterval == 0 {
-		return
+// A standing is what a member's checks have found.
+type standing struct {
+	verdict   health.Verdict
+	lastCheck health.Verdict
+	checked   bool
+	unheard   bool // it is alone, so its verdict is Up, and it has not answered a SYN
+}
+
+// after changes the verdict only as far as two checks in a row agree. A new member has none, so its first check decides.
+func (s standing) after(check health.Verdict) standing {
+	if !s.checked {
+		s.verdict, s.lastCheck = check, check
 	}
+	return standing{verdict: min(max(s.verdict, min(s.lastCheck, check)), max(s.lastCheck, check)), lastCheck: check, checked: true}
+}
+
+// followMembers starts the checks of the members that have none, and ends those of the ones that are left out.
+func (p *Pool) followMembers(next []*Member) {
 	for _, m := range p.members {
 		if !slices.Contains(next, m) {
-			m.leave()
+			m.endChecks()
 		}
 	}
 	for _, m := range next {
-		if m.leave == nil {
+		if p.settings.CheckInterval == 0 {
+			m.standing = standing{}
+		} else if m.leave == nil {
 			var ctx context.Context
 			ctx, m.leave = context.WithCancel(p.running)
-			go m.keepChecking(ctx)
+			m.noteDown(health.Up, m.verdict)
+			go m.keepChecking(ctx, p.settings.CheckInterval)
 		}
 	}
 }
 
-// keepChecking changes the verdict when two checks in a row are against it. A new member has none, so its first check decides.
-func (m *Member) keepChecking(ctx context.Context) {
-	ticker := time.NewTicker(m.pool.settings.CheckInterval)
+func (m *Member) endChecks() {
+	if m.leave != nil {
+		m.leave()
+		m.leave = nil
+		m.noteDown(m.verdict, health.Up)
+		m.pool.checked.Broadcast()
+	}
+}
+
+// AwaitChecks waits until each member has had its first check, if there is a choice among them.
+func (p *Pool) AwaitChecks() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.members) > 1 && slices.ContainsFunc(p.members, func(m *Member) bool { return m.leave != nil && !m.checked }) {
+		p.checked.Wait()
+	}
+}
+
+func (m *Member) keepChecking(ctx context.Context, interval time.Duration) {
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	standing, checked := m.standing()
-	m.noteDown(health.Up, standing)
-	defer func() { m.noteDown(standing, health.Up) }()
-	for doubted, suspected := !checked, m.suspected; ; {
-		verdict, err := m.examine(ctx)
-		if ctx.Err() != nil {
-			return
-		}
-		if doubted {
-			m.turn(verdict, err)
-			m.noteDown(standing, verdict)
-			standing = verdict
-		}
-		doubted = verdict != standing
+	for suspected, doubted := m.suspected, false; ctx.Err() == nil; {
+		m.examine(ctx, doubted)
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
-			suspected = m.suspected
+			suspected, doubted = m.suspected, false
 		case <-suspected:
-			doubted, suspected = doubted || standing == health.Up, nil
+			suspected, doubted = nil, true
 		}
 	}
 }
@@ -85,59 +109,74 @@ func (m *Member) Suspect() {
 	}
 }
 
-// examine spares a lone backend unless it has an HTTP check, since it is dialled whatever a check would say. A knock tells operators of it.
-func (m *Member) examine(ctx context.Context) (health.Verdict, error) {
+// examine spares a lone backend that could fail nothing but its dial, since it is dialled whatever a check would say. A knock tells operators of it.
+// If the backend is doubted, that counts as a failed check before this one.
+func (m *Member) examine(ctx context.Context, doubted bool) {
 	p := m.pool
 	p.mu.Lock()
-	spared := len(p.members) == 1 && p.settings.CheckHTTP == ""
-	m.unheard = m.unheard && spared
+	settings, alone := p.settings, len(p.members) == 1
 	p.mu.Unlock()
-	if !spared {
-		return m.check(p.settings.CheckHTTP).Run(ctx)
+	var verdict health.Verdict
+	var err error
+	switch {
+	case m.IsForbidden():
+		verdict, err = health.Unreachable, errForbidden
+	case alone && settings.CheckHTTP == "" && settings.BackendTLS == nil:
+		knock, cancel := awake.WithTimeout(ctx, knockTimeout)
+		defer cancel()
+		err = reach.Knock(m.text)(knock)
+	default:
+		verdict, err = m.check(settings, settings.CheckHTTP).Run(ctx)
 	}
-	ctx, cancel := awake.WithTimeout(ctx, knockTimeout)
-	defer cancel()
-	err := reach.Knock(m.text)(ctx)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	m.unheard = err != nil
-	return health.Up, nil
+	if ctx.Err() != nil {
+		p.mu.Unlock()
+		return
+	}
+	was := m.standing
+	if was.verdict == health.Up && (doubted || was.unheard) {
+		was.lastCheck = health.Unreachable
+	}
+	is := was.after(verdict)
+	is.unheard = verdict == health.Up && err != nil
+	m.turn(is)
+	p.mu.Unlock()
+	switch is.verdict {
+	case was.verdict:
+	case health.Up:
+		slog.Info("a backend is up again", "listen", p.name, "backend", m.text)
+	default:
+		slog.Warn("a backend is down", "listen", p.name, "backend", m.text, "error", err)
+	}
 }
 
-func (m *Member) check(path string) health.Check {
-	c := health.Check{Address: m.text, Host: m.entry.Address, Path: path}
-	if m.pool.settings.ProxyProtocol {
+func (m *Member) check(settings *Settings, path string) health.Check {
+	c := health.Check{Address: m.text, Host: m.listedAs, Path: path}
+	if settings.ProxyProtocol {
 		c.Header = header.Local
 	}
-	if m.pool.settings.BackendTLS != nil {
-		c.TLS, c.Host = m.TLS, net.JoinHostPort(m.TLS().ServerName, strconv.Itoa(int(m.addr.Port())))
+	if settings.BackendTLS != nil {
+		config := settings.tlsFor(m, settings.Protocols)
+		c.TLS, c.Host = config.Clone, net.JoinHostPort(config.ServerName, strconv.Itoa(int(m.addr.Port())))
 	}
 	return c
 }
 
-func (m *Member) standing() (_ health.Verdict, checked bool) {
-	m.pool.mu.Lock()
-	defer m.pool.mu.Unlock()
-	return m.verdict, m.checked
-}
-
-func (m *Member) turn(verdict health.Verdict, reason error) {
-	m.pool.mu.Lock()
-	was := m.verdict
-	if m.verdict, m.checked = verdict, true; verdict > was {
+// turn needs the pool's lock.
+func (m *Member) turn(to standing) {
+	if to.verdict > m.verdict {
 		m.worsen()
 		m.noWorse, m.worsen = context.WithCancel(context.Background())
-	} else if verdict < was {
+	} else if to.verdict < m.verdict {
 		m.avoidUntil = time.Time{}
 	}
-	m.pool.mu.Unlock()
-	switch verdict {
-	case was:
-	case health.Up:
-		slog.Info("a backend is up again", "listen", m.pool.name, "backend", m.text)
-	default:
-		slog.Warn("a backend is down", "listen", m.pool.name, "backend", m.text, "error", reason)
+	if !m.checked {
+		m.pool.checked.Broadcast()
 	}
+	if to.verdict != m.verdict {
+		m.noteDown(m.verdict, to.verdict)
+	}
+	m.standing = to
 }
 
 func (m *Member) noteDown(was, is health.Verdict) {
@@ -152,11 +191,11 @@ func (m *Member) noteDown(was, is health.Verdict) {
 // Reach returns the checks of whether this host reaches any backend at all, and a channel that is closed when they are out of date.
 // There are none if health checks are off.
 func (p *Pool) Reach() (checks []reach.Check, outdated <-chan struct{}) {
-	if p.settings.CheckInterval == 0 {
-		return nil, nil
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.settings.CheckInterval == 0 {
+		return nil, p.changed
+	}
 	for _, m := range p.members {
 		checks = append(checks, m.reach)
 	}
@@ -167,11 +206,16 @@ func (p *Pool) Reach() (checks []reach.Check, outdated <-chan struct{}) {
 }
 
 func (m *Member) reach(ctx context.Context) error {
-	if standing, _ := m.standing(); standing != health.Unreachable {
+	m.pool.mu.Lock()
+	settings, is := m.pool.settings, m.standing
+	m.pool.mu.Unlock()
+	if m.IsForbidden() {
+		return errForbidden
+	} else if is.verdict != health.Unreachable && (is.checked || settings.BackendTLS == nil) {
 		return reach.Knock(m.text)(ctx)
 	}
 	// It may listen, and fail a later step.
-	if verdict, err := m.check("").Run(ctx); verdict == health.Unreachable {
+	if verdict, err := m.check(settings, "").Run(ctx); verdict == health.Unreachable {
 		return err
 	}
 	return nil
