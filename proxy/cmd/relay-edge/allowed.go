@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ type asker struct {
 	edge     *edge.Edge
 	anyUser  bool        // whoever checks the settings may not be who will serve them
 	answered atomic.Bool // so this host has an agent
+	warning  sync.Once
 }
 
 var errUnchecked = errors.New("cannot check that the agent allows the backends")
@@ -45,7 +47,10 @@ func (a *asker) forbidden(addresses []string) (all []string, _ error) {
 		case err == nil:
 			a.answered.Store(true)
 			all = append(all, refused...)
-		case errors.Is(err, workerlink.ErrTooOld), !a.answered.Load() && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)):
+		case !a.answered.Load() && errors.Is(err, fs.ErrNotExist):
+			return nil, nil
+		case errors.Is(err, workerlink.ErrTooOld), !a.answered.Load() && errors.Is(err, fs.ErrPermission): // waiting would not help
+			a.warning.Do(func() { slog.Warn(errUnchecked.Error(), "error", err) })
 			return nil, nil
 		default:
 			return nil, fmt.Errorf("%w: %w; try again once relay-agent runs", errUnchecked, err)

@@ -21,15 +21,26 @@ const (
 var expiryDesc = prometheus.NewDesc("relay_edge_certificate_expiry_timestamp_seconds", "When the certificate or revocation list that is in use expires.", []string{"file"}, nil)
 
 // certificates are by the names of their files. Revocation lists are among them.
-type certificates map[string]term
+type certificates map[string]dated
 
-// A term says when what is in use now is valid. That is zero if it is so for ever.
-type term func() (from, until time.Time)
+type dated struct {
+	term  func() (from, until time.Time) // in which what is in use now is valid; zero if that is for ever
+	chain *servertls.Certificate         // nil for a revocation list
+}
 
-func termOf(c *servertls.Certificate) term {
-	return func() (from, until time.Time) {
+func datedChain(c *servertls.Certificate) dated {
+	return dated{chain: c, term: func() (from, until time.Time) {
 		leaf := c.Current().Leaf
 		return leaf.NotBefore, leaf.NotAfter
+	}}
+}
+
+// succeed keeps a reload from putting a renewal in use before it is valid.
+func (all certificates) succeed(last certificates) {
+	for file, d := range all {
+		if d.chain != nil && last[file].chain != nil {
+			d.chain.Succeed(last[file].chain)
+		}
 	}
 }
 
@@ -44,8 +55,8 @@ func (e *expiry) use(all certificates) {
 func (e *expiry) Describe(descs chan<- *prometheus.Desc) { descs <- expiryDesc }
 
 func (e *expiry) Collect(metrics chan<- prometheus.Metric) {
-	for file, term := range *e.inUse.Load() {
-		_, until := term()
+	for file, d := range *e.inUse.Load() {
+		_, until := d.term()
 		if m, err := prometheus.NewConstMetric(expiryDesc, prometheus.GaugeValue, float64(until.Unix()), file); err == nil && !until.IsZero() { // a label must be UTF-8
 			metrics <- m
 		}
@@ -64,8 +75,8 @@ func (e *expiry) keepWarning(ctx context.Context) {
 }
 
 func (e *expiry) warn(now time.Time) {
-	for file, term := range *e.inUse.Load() {
-		switch from, until := term(); {
+	for file, d := range *e.inUse.Load() {
+		switch from, until := d.term(); {
 		case until.IsZero():
 		case until.Before(now):
 			slog.Error("a certificate has expired", "file", file, "at", until)

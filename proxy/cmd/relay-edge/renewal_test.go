@@ -46,3 +46,24 @@ func TestTheExpiryIsThatOfTheCertificateInUse(t *testing.T) {
 		}
 	})
 }
+
+func TestARenewalWaitsUntilItIsValidThoughThereIsAReload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, from := testcert.New(t, "a.test"), time.Now().Add(time.Minute)
+		args := []string{"--listen", ":443", "--backend", "a:1", "--cert", first.File}
+		before, err := load(args)
+		check(t, err)
+		check(t, os.Rename(testcert.NewFrom(t, "a.test", from).File, first.File))
+		after, err := load(args)
+		check(t, err)
+		after.certificates.succeed(before.certificates)
+		for _, renewed := range []bool{false, true} {
+			time.Sleep(40 * time.Second)
+			for _, s := range []*settings{before, after} {
+				if got, _ := s.certificates[first.File].term(); got.Equal(from) != renewed {
+					t.Errorf("at %v, the one in use is valid from %v", time.Now(), got)
+				}
+			}
+		}
+	})
+}

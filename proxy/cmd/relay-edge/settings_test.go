@@ -181,3 +181,12 @@ func TestTheCheckFindsWhatAStartOnlyLogs(t *testing.T) {
 		t.Errorf("in two years it finds %v", faults)
 	}
 }
+
+func TestALimitWithALeadingZeroIsDecimal(t *testing.T) {
+	for text, want := range map[string]int{"0500": 500, "09": 9, "+010": 10, "00": 0, "0": 0, "10_000": 10_000} {
+		s, err := load([]string{"--listen", ":443", "--backend", "a:1", "--max-connections", text, "--max-connections-per-source", text})
+		if check(t, err); s.routes[0].MaxConnections != want || s.routes[0].MaxPerSource != want {
+			t.Errorf("%s gives %+v", text, s.routes[0].Limits)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/fanout/door"
+	"github.com/tidewater/relay/proxy/internal/decimal"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -57,7 +58,8 @@ func parseOptions(args []string) (o options, err error) {
 	flags.StringVar(&o.Issuer, "issuer", "relay-proxy", "the `name` in Grip-Sig")
 	flags.DurationVar(&o.Timeout, "backend-timeout", 0, fmt.Sprintf("how long the backend may take to answer a request (default %v), or to ask for a WebSocket's events (default %v)", hold.DefaultRequestTimeout, hold.DefaultTimeout))
 	flags.DurationVar(&o.Outage, "backend-outage", hold.DefaultOutage, "how long a client with messages waits for a backend that cannot be reached, before it is closed")
-	flags.IntVar(&o.Calls, "backend-calls", hold.DefaultCalls, "the most requests with WebSocket events that the backend has at once")
+	o.Calls = hold.DefaultCalls
+	flags.Var(decimal.Flag(&o.Calls), "backend-calls", "the greatest `number` of requests with WebSocket events that the backend has at once")
 	// A limit is off since it loses what is still owed, and TCP ends a client that has gone within a quarter of an hour. Give one where a stop must
 	// not wait for that, or for a backend that is away. There is no gain to measure. See journal/decisions/a-silent-client-is-left-to-tcp.md.
 	flags.DurationVar(&o.stopTimeout, "stop-timeout", 0, "how long after SIGTERM it may go on, before it gives up what it still owes (default: no limit)")
@@ -68,8 +70,8 @@ func parseOptions(args []string) (o options, err error) {
 	// router, and with a cluster most proxies are fed by one. Turn it on in the few that are to feed the rest. No gain in speed was measured.
 	// See journal/decisions/proxy-at-scale.md.
 	flags.BoolVar(&o.route, "route", false, "create the log's stream in a NATS of your own, and feed other proxies from it")
-	flags.Int64Var(&o.retention, "log-retention", 0, "how many `bytes` of messages the log keeps, besides all of the last five minutes (default 1 GiB, or what it has); --route never lowers it")
-	flags.IntVar(&o.replicas, "replicas", 0, "of the stream that --route sets up (default 1); one that has more keeps them")
+	flags.Var(decimal.Flag(&o.retention), "log-retention", "how many `bytes` of messages the log keeps, besides all of the last five minutes (default 1 GiB, or what it has); --route never lowers it")
+	flags.Var(decimal.Flag(&o.replicas), "replicas", "the `number` of copies of the stream that --route sets up (default 1); one that has more keeps them")
 	flags.TextVar(&o.logListen, "log-listen", netip.MustParseAddrPort("127.0.0.1:4222"), "the `address` at which other proxies reach this one's log, if they have the same secret")
 	flags.StringVar(&o.dataDir, "data-dir", cmp.Or(os.Getenv("STATE_DIRECTORY"), "relay-proxy-data"), "the `directory` for this one's log")
 	_ = flags.Parse(args) // it exits

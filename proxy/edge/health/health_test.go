@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/tidewater/relay/proxy/internal/testcert"
@@ -93,5 +95,25 @@ func TestABackendThatRefusesOurCertificateIsUnreachable(t *testing.T) {
 		if got != Unreachable {
 			t.Errorf("in %s, the verdict is %d", tls.VersionName(version), got)
 		}
+	}
+}
+
+func TestACheckSpeaksTheProtocolOfTheClients(t *testing.T) {
+	cert := testcert.New(t, "backend.test")
+	cert.Server.NextProtos = []string{"h2", "http/1.1"}
+	for offered, want := range map[string]int{"h2": 2, "h2 http/1.1": 1, "mqtt": 1} {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.ProtoMajor != want || r.Host != "app:80" || r.URL.Path != "/up" {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		server.TLS, server.EnableHTTP2, cert.Client.NextProtos = cert.Server, true, strings.Fields(offered)
+		server.StartTLS()
+		for path, want := range map[string]Verdict{"/up": Up, "/down": Unwilling} {
+			if got, err := (Check{Address: server.Listener.Addr().String(), TLS: cert.Client.Clone, Host: "app:80", Path: path}).Run(t.Context()); got != want {
+				t.Errorf("with %q, %s has the verdict %d: %v", offered, path, got, err)
+			}
+		}
+		server.Close()
 	}
 }

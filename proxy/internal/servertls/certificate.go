@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"regexp"
+	"time"
 )
 
 var (
@@ -18,15 +19,19 @@ type Files struct{ Cert, Key string }
 // A Certificate is a chain with its private key.
 type Certificate = Followed[*tls.Certificate]
 
-// Load reads a certificate for the first time.
+// Load reads a certificate for the first time. A renewal that is not valid waits, for as long as the last one is.
 func Load(files Files) (*Certificate, error) {
-	return follow(func(texts [][]byte) (*tls.Certificate, error) {
+	c, err := follow(func(texts [][]byte) (*tls.Certificate, error) {
 		pair, err := tls.X509KeyPair(texts[0], texts[1])
 		if err == nil && isCutShort(texts[0]) {
 			err = errCutShort
 		}
 		return &pair, err
 	}, files.Cert, files.Key)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unfit = func(pair *tls.Certificate) error { return checkLoaded(pair, time.Now()) }
+	return c, err
 }
 
 // isCutShort finds a certificate that package pem would pass over.

@@ -1,6 +1,7 @@
 package servertls
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -14,6 +15,21 @@ func CheckChainDates(path string, now time.Time) error {
 	if err != nil || len(chain) == 0 {
 		return err
 	}
+	return checkChain(chain, now)
+}
+
+// checkLoaded is CheckChainDates, for a certificate that has been loaded.
+func checkLoaded(pair *tls.Certificate, now time.Time) error {
+	chain := []*x509.Certificate{pair.Leaf}
+	for _, der := range pair.Certificate[1:] {
+		if c, err := x509.ParseCertificate(der); err == nil {
+			chain = append(chain, c)
+		}
+	}
+	return checkChain(chain, now)
+}
+
+func checkChain(chain []*x509.Certificate, now time.Time) error {
 	if err := checkDates(chain[:1], now); err != nil {
 		return err
 	}

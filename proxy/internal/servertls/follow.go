@@ -20,6 +20,8 @@ const reloadInterval = time.Second
 type Followed[T any] struct {
 	paths []string
 	parse func(texts [][]byte) (T, error)
+	// unfit, if not nil, says why a value would fail its users just now. Such a one does not replace one that is fit.
+	unfit func(T) error
 
 	mu      sync.Mutex
 	current T
@@ -77,8 +79,27 @@ func (f *Followed[T]) load() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", strings.Join(f.paths, " and "), err)
 	}
+	if f.unfit != nil && f.texts != nil {
+		if err := f.unfit(value); err != nil && f.unfit(f.current) == nil {
+			return fmt.Errorf("%s: %w", f.paths[0], err)
+		} else if err != nil {
+			slog.Error("a certificate that is out of date has replaced another", "file", f.paths[0], "error", err)
+		}
+	}
 	f.current, f.texts = value, texts
 	return nil
+}
+
+// Succeed takes over the value of one that has followed the same files, if only that is fit for use.
+func (f *Followed[T]) Succeed(last *Followed[T]) {
+	last.mu.Lock()
+	value, texts := last.current, last.texts
+	last.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unfit != nil && f.unfit(f.current) != nil && f.unfit(value) == nil {
+		f.current, f.texts = value, texts
+	}
 }
 
 // Current returns the very same value until the files change.

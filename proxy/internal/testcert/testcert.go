@@ -24,8 +24,14 @@ type Cert struct {
 // New returns a certificate for a host's name.
 func New(t testing.TB, name string) Cert {
 	t.Helper()
+	return NewFrom(t, name, time.Time{})
+}
+
+// NewFrom returns one that is not valid before a time.
+func NewFrom(t testing.TB, name string, from time.Time) Cert {
+	t.Helper()
 	private, errPrivate := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	template := &x509.Certificate{DNSNames: []string{name}, NotAfter: time.Now().AddDate(1, 0, 0)}
+	template := &x509.Certificate{DNSNames: []string{name}, NotBefore: from, NotAfter: time.Now().AddDate(1, 0, 0)}
 	cert, errCert := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	key, errKey := x509.MarshalPKCS8PrivateKey(private)
 	text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
