@@ -1,0 +1,23 @@
+# J17: a backend took clients before its first check
+
+Found by a tester, with a script that runs the built programs.
+
+## How it showed
+
+A new backend took 1.5 s to answer 503. Having no pairs, it got 50 of 50 clients meanwhile.
+
+## The cause
+
+The zero verdict is "up", and the choice did not ask whether there had been a check.
+
+## The fix
+
+An unchecked backend ranks below all that are up. See [the decision](../decisions/edge-reloads.md).
+
+## The test
+
+`TestANewBackendWaitsForItsFirstCheck`.
+
+## What it cost
+
+A new listener with several backends opens after their first checks: about 100 ms later, or 2 s if one is silent. If a reload replaces every other backend, a backup gets the clients of that moment.

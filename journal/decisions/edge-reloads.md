@@ -1,0 +1,28 @@
+# What outlives a reload of the edge
+
+## The problem
+
+A reload built new pools and copied over two things: addresses and verdicts. Testers found five things that it forgot (J15, J18, J20, J21, J22). Reading found four more: which backends were avoided or suspected, a check of reach that was under way, and part of a tick of the idle clock.
+On Kubernetes every change of any Service's endpoints is a reload, so that is the usual case.
+
+## The options
+
+| option | outcome |
+|---|---|
+| Copy more | Not built. Each field that is added later is forgotten by default, and a check that is under way cannot be copied |
+| Skip a reload if the file is the same | Not built. It passes the testers' scripts, and fails as soon as another listener's line changes |
+| **Keep the objects, and give them the new settings** | Chosen. State stays by default |
+
+Names belong to the process. A pool belongs to a listener's rule, a member to an entry's address, and a retirement to an address and a rate.
+A reload first does all that can fail or wait: look-ups, the agent's answer, the first checks of new pools, and the ports. Only then does it update the pools that are in use.
+
+Updating in place has one danger that copies did not. A client that began its search before a reload could dial a new backend in the old way, such as with no TLS. So each attempt carries the settings under which it was chosen.
+
+## Before the first check
+
+An unchecked backend ranks below every one that is up, even a backup. By itself that would give a starting process's first clients to whichever backend's check ended first, and they would stay on a backup.
+We thought of a second rank for backends that come late. It is simpler for a new pool to wait for its first checks, which takes about 100 ms, and 2 s at most.
+
+## The test
+
+`TestReloadingTheSameSettingsChangesNothing` runs 300 random events through two pools, for 30 seeds and all three policies. One pool is reloaded after each event, and both must make the same choices and reports.
