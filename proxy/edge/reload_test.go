@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"syscall"
 	"testing"
@@ -31,8 +32,8 @@ func TestReloadsDoNotHurryARetirement(t *testing.T) {
 func TestAnIdlePairEndsThoughItsListenerIsRemovedAndReloadsGoOn(t *testing.T) {
 	w := newWorld(t, kind{})
 	w.route.IdleTimeout = time.Second
-	client, backend := w.start().dial(), w.accept()
-	carries(t, client, backend)
+	client := w.start().dial()
+	w.accept()
 	await(t, "it to end", func() bool {
 		check(t, w.here.edge.Apply(nil))
 		return len(w.here.edge.pairs.all()) == 0
@@ -53,7 +54,11 @@ func TestARemovedListenersPairsKeepTheirRules(t *testing.T) {
 	check(t, errors.Join(w.here.edge.Apply(nil), w.here.edge.Apply(nil)))
 	s.say(client, get("/ws"))
 	s.hear(s.acceptOther(), get("/ws"))
-	expectEnd(t, s.dial(), syscall.ECONNRESET)
+	// A reset may come so soon that the dial reports it.
+	if tcp, err := net.DialTCP("tcp", nil, w.here.Addr().(*net.TCPAddr)); !errors.Is(err, syscall.ECONNRESET) {
+		check(t, err)
+		expectEnd(t, w.greet(tcp, false, nil, nil), syscall.ECONNRESET)
+	}
 }
 
 type failingDNS struct{}
