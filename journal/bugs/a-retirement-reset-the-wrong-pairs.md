@@ -14,3 +14,6 @@ Both came with routes. Before those, a pair never changed its backend, and a lis
 **Cost.** A pair has one more pointer, and the rule's three names travel in its state, in a section that an older edge passes over. An HTTP pair kept those already, and its own copy has gone.
 
 **Tests.** `TestARetirementSparesTheOtherRoutesOfItsBackend` and `TestARetirementSparesAClientThatHasLeftWhileItWaitedForItsTurn`.
+
+**That fix was not whole.** The next tester retired one address in two routes, at `1/s` and at `1000/s`, and 100 of 100 clients of the slow route were reset in 2 s. A pair was due if its own rule lacked the backend, whichever rule had the entry.
+That also reset the pairs of a route from which the backend had simply been taken out. Now a pair is due only by its own rule's entry, and by another's only if its rule has gone. It costs nothing. `TestAPairIsRetiredOnlyByItsOwnRulesEntry` shows it.

@@ -71,29 +71,32 @@ func (e *Edge) sendAway(ctx context.Context, entry pool.Entry) {
 	}
 }
 
-// A retirement is the backends with pairs that each listener retires by one entry.
-type retirement map[string][]*pool.Backend
+// A retirement is the backends with pairs that each rule's pool retires by one entry.
+type retirement map[*pool.Pool][]*pool.Backend
 
 func retiredIn(routes []*route, entry pool.Entry) retirement {
 	retired := retirement{}
 	for _, r := range routes {
 		for _, rule := range r.rules {
 			if backends := rule.pool.Retired(entry); len(backends) > 0 {
-				retired[r.Listen] = append(retired[r.Listen], backends...)
+				retired[rule.pool] = backends
 			}
 		}
 	}
 	return retired
 }
 
-// has spares a pair whose own rule still sends clients to its backend.
+// has goes by the pair's own rule. If a reload has taken that away, any of its listener's rules will do.
 func (retired retirement) has(p *pair) bool {
 	m, r := p.backend.Load(), p.listener.routeFor(p.client.conn).forPairs()
-	if m == nil || !slices.Contains(retired[r.Listen], m.Backend) {
+	if m == nil {
 		return false
 	}
-	own := r.poolOf(p.match())
-	return own == nil || !own.Has(m.Backend)
+	retires := func(by *pool.Pool) bool { return slices.Contains(retired[by], m.Backend) }
+	if own := r.poolOf(p.match()); own != nil {
+		return retires(own) && !own.Has(m.Backend) // a name's former address may be another entry's now
+	}
+	return slices.ContainsFunc(r.rules, func(each *rule) bool { return retires(each.pool) })
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -99,3 +99,28 @@ func TestARetirementSparesAClientThatHasLeftWhileItWaitedForItsTurn(t *testing.T
 		}
 	}
 }
+
+func TestAPairIsRetiredOnlyByItsOwnRulesEntry(t *testing.T) {
+	w := newWorld(t, kind{})
+	both, spare := w.backend.Addr().String(), pool.Entry{Address: reserve(t)}
+	w.route.HTTP = true
+	s := site{w.start(), nil}
+	for range 2 {
+		client := s.dial()
+		s.say(client, get("/"))
+		backend := s.accept()
+		s.hear(backend, get("/"))
+		s.answer(backend, client)
+	}
+	own, others := pool.Entry{Address: both, Retire: 1.0 / 3600}, pool.Entry{Address: both, Retire: 2.0 / 3600}
+	w.route.Rules = []Rule{{Match: Match{Path: "/ws"}, Settings: pool.Settings{Backends: []pool.Entry{others, spare}}}}
+	for _, backends := range [][]pool.Entry{{spare}, {own, spare}} {
+		w.route.Backends = backends
+		check(t, w.here.edge.Apply([]Route{w.route}))
+		routes, pairs := *w.here.edge.withPairs.Load(), w.here.edge.pairs.all()
+		if len(pairs) == 0 || slices.ContainsFunc(pairs, retiredIn(routes, others).has) {
+			t.Errorf("with %v, another route's entry sends clients away", backends)
+		}
+	}
+	await(t, "its own entry to send the first away", func() bool { return len(w.here.edge.pairs.all()) == 1 })
+}
