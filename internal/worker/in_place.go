@@ -56,6 +56,7 @@ func (l *Listener) lendAfterAll(handoff, cookie uint64) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.state == lent && s.inPlace && s.handoff == handoff && s == s.first() {
+			defer s.countLending()()
 			fds, err := s.makeLoans(nil)
 			if err == nil {
 				for _, m := range s.members() {

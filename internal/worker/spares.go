@@ -4,6 +4,7 @@ package worker
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +26,7 @@ type spares struct {
 func (s *spares) refill() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.fds) < maxSpares && !s.closed {
+	for len(s.fds) < maxSpares && !s.closed && hasRoomToLend() {
 		fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 		if err == nil {
 			s.fds = append(s.fds, fd)
@@ -37,9 +38,9 @@ func (s *spares) refill() {
 
 // duplicate returns a second descriptor for fd, in the place of a spare if there is no other.
 func (s *spares) duplicate(fd int) (int, error) {
-	dup, err := workerlink.Duplicate(fd)
+	dup, err := duplicateIfRoom(fd)
 	if errors.Is(err, unix.EMFILE) && unplugged.close(capacity()) {
-		dup, err = workerlink.Duplicate(fd)
+		dup, err = duplicateIfRoom(fd)
 	}
 	if !errors.Is(err, unix.EMFILE) {
 		return dup, err
@@ -52,6 +53,13 @@ func (s *spares) duplicate(fd int) (int, error) {
 	}
 	dup, s.fds = s.fds[last], s.fds[:last]
 	return dup, nil
+}
+
+func duplicateIfRoom(fd int) (int, error) {
+	if !hasRoomToLend() {
+		return 0, fmt.Errorf("the worker is full, and has lent all that it can at once: %w", unix.EMFILE)
+	}
+	return workerlink.Duplicate(fd)
 }
 
 func (s *spares) close() {
