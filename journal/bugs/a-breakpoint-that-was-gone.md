@@ -64,6 +64,7 @@ So no guest has two threads. The one that serves clients has one processor, and 
 `TestAGuestOutlivesPatchingItsKernel` now stresses the guests that still have two processors, on one thread, for all of its 24 s.
 
 **What failed.** The first run of `TestUpgradingTheKernel` on one processor, on a host with a load of 100, ended with "nowhere to go". That was the product's fault: see [T35](T35-a-drain-swamped-a-slow-target.md).
+With that fixed it passed four times of four, and `TestPairsMoveToAndFromTheOldestKernel` and `TestUpkeepUnderSystemd` twice each.
 
 **The cost.** Sixty clients that talk without rest fill one emulated processor, and half of QEMU's time then goes on finding its translations again after each switch of process.
 On two or three cores of that busy host, `TestUpgradingTheKernel` took 365 to 465 s, where CI had recorded 195. Those tests now hold four cores and not eight. Races between two processors of a guest are left to `TestSuites`.
