@@ -155,6 +155,23 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [J6: a reply overtook publications while the log was away](J6-a-reply-in-the-logs-outage.md)
 - [J7 and J8: a cut counted as idle](J7-a-cut-counted-as-idle.md)
 - [J9: a client that had half-closed escaped the limits](J9-a-closed-pair-escaped-the-limits.md)
+- [J11: a failed look-up found another domain's host](J11-a-failed-look-up-found-another-domain.md)
+- [J12: a name with both families was never read again](J12-a-dual-stack-name-was-never-followed.md)
+- [J13: one refused query dropped a family's addresses](J13-a-refused-query-dropped-a-family.md)
+- [J14: a reload was applied before its name had an address](J14-a-reload-outran-a-slow-look-up.md)
+- [J15: a reload forgot a name while DNS was down](J15-a-reload-forgot-a-name.md)
+- [J16: a healthy gRPC backend was marked down](J16-a-healthy-grpc-backend-was-down.md)
+- [J17: a backend took clients before its first check](J17-an-unchecked-backend-took-new-clients.md)
+- [J18: reloads kept a failed backend up](J18-reloads-kept-a-failed-backend-up.md)
+- [J19: one passed check brought a backend back](J19-one-passed-check-brought-a-backend-back.md)
+- [J20: reloads hurried a retirement](J20-reloads-hurried-a-retirement.md)
+- [J21: a reload began the round again](J21-a-reload-began-the-round-again.md)
+- [J22: a removed listener forgot its idle timeout and its routes](J22-a-removed-listener-forgot-its-rules.md)
+- [J23: retiring a name missed its former address](J23-retiring-a-name-missed-its-former-address.md)
+- [J24: a reload without the agent took a forbidden backend](J24-a-reload-without-the-agent-went-unchecked.md)
+- [J25: a name moved to an address that is not allowed](J25-a-name-moved-out-of-the-allowed.md)
+- [J26: a renewal was served before it was valid](J26-a-renewal-was-served-before-it-was-valid.md)
+- [J27: a limit with a leading zero was octal](J27-a-leading-zero-was-octal.md)
 - [J40: the `Connection: close` that the edge adds changes what a backend does](J40-connection-close-changes-the-backend.md)
 - [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
@@ -233,6 +250,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [L39: a parked `Read` said "no input yet" of a full socket](L39-no-input-yet.md)
 - [L40: the proxy cut 256 KiB out of the middle of an upload](L40-a-hole-in-an-upload.md)
 - [L41: Tidewater dropped its last replies to a WebSocket client that half-closed](L41-a-half-closed-websocket.md)
+- [M1b: a large gateway waits for a dead successor](M1b-a-large-gateway-waits-for-a-dead-successor.md)
 - [M1: a cession filled the gate's map of flows, and ended the agent](M1-a-full-map-ended-the-agent.md)
 - [M2: a share of a million buckets hung its successors](M2-many-buckets-hung-the-successors.md)
 - [M3: closed sockets filled the agent](M3-sweeps-fell-behind.md)
@@ -265,6 +283,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [R6 and R7: buckets went back to a release that cut their clients off](R6-R7-what-returned-to-a-bad-release.md)
 - [R8: a rebalance went on after clients were cut off](R8-a-rebalance-went-on.md)
 - [R9, R10, R14 and R15: a loan lacked rules that a drain has](R9-R10-R14-R15-loans-that-lost-their-way.md)
+- [R16: a roll passed gateways that distrusted their only backend](R16-a-lone-backends-tls-went-unchecked.md)
 - [S1: a client could forge `Resumed`](S1-forged-resumed.md)
 - [S2: a health check answered itself for ever](S2-health-check-loop.md)
 - [S3: strangers used up descriptors](S3-silent-strangers.md)

@@ -47,6 +47,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [relay-edge: choosing backends, and knowing that they work](edge-backends.md)
 - [relay-edge: reading HTTP without losing the power to move](edge-http.md)
 - [relay-edge: limits that a move does not disturb](edge-limits.md)
+- [How the edge looks a name up](edge-names.md)
+- [What outlives a reload of the edge](edge-reloads.md)
 - [relay-edge: its backends in `relay status`](edge-status.md)
 - [relay-edge: client certificates, routes by SNI, and small records](edge-tls.md)
 - [Egress addresses](egress-addresses.md)
