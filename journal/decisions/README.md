@@ -96,6 +96,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A proxy that keeps nothing upstream](proxy.md)
 - [The proxy at scale](proxy-at-scale.md)
 - [Raising a fleet's versions](raising-versions.md)
+- [Random delays, to hunt tests that fail by chance](random-delays.md)
 - [Reading a quiet socket in place, and closing it later](reading-a-quiet-socket-in-place.md)
 - [A move earns its speed by receipts](receipts.md)
 - [Dump and restore: what goes where](repair.md)
