@@ -8,4 +8,4 @@
 
 **Tests.** `TestWhatAServerDropsIsJudgedByWhatEndsAtHome`, and on a fleet `TestNoWayOfMovingHidesABadReleaseOrFeedsIt` and `TestAServerThatEndsItsConnectionsSoonIsDrainedAllTheSame`.
 
-**Cost.** Every move of connections takes a second longer. One more message when a connection that has lasted a second is closed.
+**Cost.** Every move of connections takes a second longer, and most take two. One more message when a connection that has lasted a second is closed.

@@ -29,9 +29,11 @@ The target's separate lists of arrivals and of missing workers are gone, and so 
 - A bar first stopped stragglers too. The simulation found in 1 schedule of 300 that a worker which merely crashed left them on their holder for good. They are now tried at intervals that double.
 - A record whose connections had all ended was closed before it had shut the window, so `Retire` fed 500 of 500 clients to a release that panics. The script of [V5e](../bugs/V5e-feeding-a-bad-release.md) caught it.
 - `relay status` at first named every trial as what a drain was waiting for, and a test's hook took that line for one more drain. A wait is now named once it has outlasted any trial.
+- Only the first batch was waited for, since a bad release would end that too. A tester gave a small service a bad release beside a large one: the first batch had none of its clients, and all 12 were cut off with exit 0.
+  To try each port would still miss one bad worker or a rare state, so a command now waits for its last trial too (`TestADrainWaitsForItsLastTrial`, `TestLaterHandoffsAreWatchedTooThoughTheyHoldNothingUp`).
 - Three more fields on each `Conn` put an idle connection over 1 KiB. They fit in the socket's padding.
 
-**Cost.** Each drain, move, loan and `Retire` that moves a connection takes a second longer, or three. On a busy machine, 3,000 quiet clients drained in 1.4 s if their handlers read, 3.9 s if they only waited on `Moving`, and 7.5 s if they first slept for 1.5 s. A test of a hundred drains went from 52 s to 131 s. Under `--deadline` nothing is held.
+**Cost.** Each drain, move, loan and `Retire` that moves a connection takes a second longer for its first trial, or three, and a command or `Retire` as long again for its last. With only the first, on a busy machine, 3,000 quiet clients drained in 1.4 s if their handlers read, 3.9 s if they only waited on `Moving`, and 7.5 s if they first slept for 1.5 s. A test of a hundred drains went from 52 s to 131 s. Under `--deadline` nothing is held.
 
 **What is left.**
 - A release that reads or writes, and ends its clients more than a second later, passes. So does one that says goodbye to three clients or fewer, or on a port where about half of all connections end each second.

@@ -276,7 +276,7 @@ func (n *Node) closeRecords(a *account) {
 
 func (n *Node) tellRetirees(a *account, r *record) {
 	late := !r.takenUp && (r.over || n.now > r.at+retirePatience)
-	if due := late || r.over || r.takenUp && a.proven; len(r.retirees) == 0 || r.ended == r.toldEnded && (r.told || !due) {
+	if due := late || r.over; len(r.retirees) == 0 || r.ended == r.toldEnded && (r.told || !due) {
 		return
 	}
 	receipt := Receipt{Ended: r.ended - r.toldEnded}

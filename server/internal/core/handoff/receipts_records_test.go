@@ -107,6 +107,19 @@ func TestASourceAsksUntilItIsAnswered(t *testing.T) {
 	}
 }
 
+func TestLaterHandoffsAreWatchedTooThoughTheyHoldNothingUp(t *testing.T) {
+	n := depart(t, Admit{Handoff: 7})
+	n.Step(0, passed(7, 1))
+	n.accountWith(there.Addr).expect(0, &record{id: 8, conns: 5, retirees: n.workers})
+	hear(n, 8, Receipt{Served: 5})
+	if a := n.Accounts()[there.Addr]; a.Watched != 5 || a.Room() <= 0 || has[PassReceipt](n.Step(0, Tick{})) {
+		t.Errorf("its account is %+v, or it has told a retiring worker too soon", a)
+	}
+	if !has[PassReceipt](n.Step(trialTime, passed(8, 5))) {
+		t.Error("that worker is never told")
+	}
+}
+
 // withTurnover returns a source of 1,000 connections. In each of ten seconds, so many have ended after lasting that long.
 func withTurnover(each int, lasting time.Duration) *Node {
 	n, b := withEgress(3)

@@ -5,7 +5,7 @@ func (n *Node) judgeByReceipt(a *account, r *record) {
 	if !r.takenUp || r.over {
 		return
 	}
-	if r.askAt = r.takenUpAt + trialTime; a.proven || n.now >= r.askAt {
+	if r.askAt = r.takenUpAt + trialTime; n.now >= r.askAt {
 		a.endTrial(r)
 	}
 }

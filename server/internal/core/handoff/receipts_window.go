@@ -32,7 +32,8 @@ func (w Window) Room() int { return 1 + widening*w.Served - w.Awaited }
 // An Account is what a source has heard of the connections that it has moved to one target, since [OpenAccounts].
 type Account struct {
 	Window
-	OnTrial int // those that are served, and have yet to show that more may follow
+	Watched int // those that are served, and whose trial is not over
+	OnTrial int // those of them that have yet to show that more may follow
 
 	Ended       int
 	Why         reason.Reason // they ended
@@ -97,9 +98,12 @@ func (a *account) summary(now time.Duration) Account {
 			if now < r.at+ReceiptTimeout {
 				out.Awaited += r.conns
 			}
-		case !a.proven && now < r.takenUpAt+LongestTrial+ReceiptTimeout:
-			out.OnTrial += r.conns - r.ended
+		case now < r.takenUpAt+LongestTrial+ReceiptTimeout:
+			out.Watched += r.conns - r.ended
 		}
+	}
+	if !a.proven {
+		out.OnTrial = out.Watched
 	}
 	if now < a.shutUntil {
 		out.Awaited++

@@ -109,7 +109,7 @@ func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool
 		default:
 			doubt = reason.Reason{}
 		}
-		settled := err == nil && a.Resuming+account.Unanswered+account.OnTrial == 0
+		settled := err == nil && a.Resuming+account.Unanswered+account.OnTrial == 0 && (!insist || account.Watched == 0)
 		if !doubt.Given() && (settled || time.Since(begun) >= patience) {
 			break
 		}

@@ -19,15 +19,15 @@ import (
 // A mutedGateway's one target cannot say what became of its arrivals, for a while.
 type mutedGateway struct {
 	unaccounted
-	until               time.Time
-	worker, off         bool // only its worker is silent; its host is found to be off in the end
-	then                Arrivals
-	owed                int // connections that it has acknowledged, and sent no receipt for
-	unanswered, onTrial int
+	until                        time.Time
+	worker, off                  bool // only its worker is silent; its host is found to be off in the end
+	then                         Arrivals
+	owed                         int // connections that it has acknowledged, and sent no receipt for
+	unanswered, onTrial, watched int
 }
 
 func (g mutedGateway) Accounts() map[netip.Addr]handoff.Account {
-	return map[netip.Addr]handoff.Account{{}: {Owed: g.owed, Unanswered: g.unanswered, OnTrial: g.onTrial}}
+	return map[netip.Addr]handoff.Account{{}: {Owed: g.owed, Unanswered: g.unanswered, OnTrial: g.onTrial, Watched: g.watched}}
 }
 
 func (g mutedGateway) Known() []fleet.Gateway {
@@ -72,6 +72,15 @@ func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADrainWaitsForItsLastTrial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		op := &Operation{gateway: mutedGateway{watched: 1}, begun: time.Now()}
+		if err := op.askTarget(t.Context(), fleet.Gateway{}, true); err != nil || time.Since(op.begun) < handoff.LongestTrial {
+			t.Errorf("after %v it says: %v", time.Since(op.begun), err)
+		}
+	})
 }
 
 func TestADrainDoesNotSucceedWhileATargetsAgentStaysAway(t *testing.T) {
