@@ -20,7 +20,7 @@ The target's separate lists of arrivals and of missing workers are gone, and so 
 | a new agent is sent the flows | Counts kept by each worker would be exact, but workers of the last release and in other languages have none |
 | the source counts every end, the target only what its server ends first | Counting alike on both sides needs a word from the source's worker, which in an upgrade is the older one. This way an error always excuses |
 | each end weighs as much as its last second | A plain rate lets a few health checks a second excuse the loss of every lasting client |
-| a tenth is tolerated, and twice the source's rate; then a chance under 1 in 2,000 | These are judgement, and were not tuned. Four of four is the least that fails |
+| a tenth is tolerated, and three times the source's share; then a chance under 1 in 2,000 | These are judgement, and were not tuned. Four of four is the least that fails |
 | a close is excused during a `Stay`, for a pair, and if the connection came with a backlog | The first is how a server says that it means it. The last is a download that the move itself has all but finished, which happens to all of them at once and to none on the source |
 | a handler that only waits on `Moving` is watched for 3 s, and then passes | It looks the same as one whose look-up takes longer. To fail it would fail every server that pushes to quiet clients |
 | a bar is lifted by new workers only once | A release that exits is replaced by its supervisor, and would be fed a batch each time |
@@ -31,11 +31,13 @@ The target's separate lists of arrivals and of missing workers are gone, and so 
 - `relay status` at first named every trial as what a drain was waiting for, and a test's hook took that line for one more drain. A wait is now named once it has outlasted any trial.
 - Only the first batch was waited for, since a bad release would end that too. A tester gave a small service a bad release beside a large one: the first batch had none of its clients, and all 12 were cut off with exit 0.
   To try each port would still miss one bad worker or a rare state, so a command now waits for its last trial too (`TestADrainWaitsForItsLastTrial`, `TestLaterHandoffsAreWatchedTooThoughTheyHoldNothingUp`).
+- The source's share was first counted by whole seconds, against the most connections in each, and compounded. A source that emptied early in a second so seemed to end a fifth of what it did, and a healthy service with short connections failed its drain, in the second run of that test.
+  The time that connections are open is now summed as it passes, and the allowance adds up instead (`TestASourceRemembersItsTurnoverOnceItIsEmpty`).
 - Three more fields on each `Conn` put an idle connection over 1 KiB. They fit in the socket's padding.
 
 **Cost.** Each drain, move, loan and `Retire` that moves a connection takes a second longer for its first trial, or three, and a command or `Retire` as long again for its last. With only the first, on a busy machine, 3,000 quiet clients drained in 1.4 s if their handlers read, 3.9 s if they only waited on `Moving`, and 7.5 s if they first slept for 1.5 s. A test of a hundred drains went from 52 s to 131 s. Under `--deadline` nothing is held.
 
 **What is left.**
-- A release that reads or writes, and ends its clients more than a second later, passes. So does one that says goodbye to three clients or fewer, or on a port where about half of all connections end each second.
+- A release that reads or writes, and ends its clients more than a second later, passes. So does one that says goodbye to three clients or fewer, or on a port where a quarter of all connections end each second.
 - Only workers that send `Closing` are judged by what they drop.
 - A drain still exits 0, with `unconfirmed`, if a target's host goes down, or if its agent stays away from before it acknowledged the commit. [A drain must go round such a target](../bugs/H2c-a-target-that-stays-away.md).

@@ -113,7 +113,7 @@ func (n *Node) countEndedOf(a *account, r *record, ended int, why reason.Reason)
 	}
 }
 
-// blame is the one way in which a move comes to have cut clients off.
+// blame fails the move, and bars its target.
 func (n *Node) blame(a *account, conns int, why reason.Reason) {
 	if a.ended, a.why = a.ended+conns, why; !a.target.IsValid() || a.forgiven {
 		return
@@ -201,10 +201,15 @@ func (n *Node) judgeCount(a *account, r *record, c Count, watched time.Duration)
 	var why reason.Reason
 	switch mine := r.onPort(c.Port); {
 	case n.missesTooMany(mine, n.now-r.at):
-		why = reason.CutOff.Becausef("its agent restarted, and %d of them on port %d had gone before the new one could look", mine.Missing, c.Port)
+		why = goneUnseen(mine)
 	case c.Dropped > 0 && (n.dropsTooMany(c, watched) || n.dropsTooMany(*all, a.longestWatch)):
 		why = reason.CutOff.Becausef("the server on port %d closed %d of %d just after they had moved to it, far more than ended where they came from",
 			c.Port, all.Dropped, all.Conns)
+	case n.missesAll(mine, n.now-r.at): // which fails the move, but is too little to bar a target for
+		if more := min(mine.Missing, r.conns) - r.ended; more > 0 {
+			r.ended, a.ended, a.why = r.ended+more, a.ended+more, goneUnseen(mine)
+		}
+		return
 	default:
 		return
 	}
@@ -215,6 +220,10 @@ func (n *Node) judgeCount(a *account, r *record, c Count, watched time.Duration)
 	n.countEndedOf(a, r, lost, why)
 	n.barOf(a.target).addPort(c.Port)
 	a.distrust()
+}
+
+func goneUnseen(c Count) reason.Reason {
+	return reason.CutOff.Becausef("its agent restarted, and %d of them on port %d had gone before the new one could look", c.Missing, c.Port)
 }
 
 func (a *account) port(port uint16) *Count {

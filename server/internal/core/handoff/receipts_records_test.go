@@ -95,6 +95,21 @@ func TestANewAgentAnswersOnlyForWhatItsWorkersHold(t *testing.T) {
 	}
 }
 
+func TestAFewClientsThatLeaveWhileAnAgentIsAwayBarNobody(t *testing.T) {
+	for _, c := range []struct {
+		conns, missing int
+		fails, bars    bool
+	}{{8, 1, false, false}, {1, 1, true, false}, {8, 8, true, true}, {60, 30, true, true}} {
+		n := newNode(0)
+		n.accountWith(there.Addr).expect(0, &record{id: 7, conns: c.conns})
+		stated := passed(7, c.conns)
+		stated.Findings[0].Counts[0].Missing = c.missing
+		if n.Step(0, stated); (n.Accounts()[there.Addr].Ended > 0) != c.fails || n.Barred(there.Addr).Given() != c.bars {
+			t.Errorf("%+v: it concludes %+v, and the bar is %q", c, n.Accounts()[there.Addr], n.Barred(there.Addr).Text)
+		}
+	}
+}
+
 func TestASourceAsksUntilItIsAnswered(t *testing.T) {
 	n := depart(t, Admit{Handoff: 7})
 	for now := time.Second; now < time.Minute; now += 10 * time.Second {
@@ -167,6 +182,32 @@ func TestWhatAServerDropsIsJudgedByWhatEndsAtHome(t *testing.T) {
 		if a := n.Accounts()[there.Addr]; (a.Ended > 0) != c.fails || n.Barred(there.Addr).Given() != c.fails {
 			t.Errorf("%s: it concludes %+v", name, a)
 		}
+	}
+}
+
+func TestASourceRemembersItsTurnoverOnceItIsEmpty(t *testing.T) {
+	const clients, life = 100, 500 * time.Millisecond
+	n, b := withEgress(3)
+	n.own(b, 5)
+	// They begin together, and all have gone after a second.
+	for id := range SocketID(2 * clients) {
+		at := time.Duration(id/clients) * life
+		n.Step(at, Opened{Worker: 1, Socket: id + 1, Flow: nthFlow(int(id + 1))})
+		if id%clients < clients-1 {
+			continue
+		}
+		for now := at; now < at+life; now += sweepInterval {
+			n.Step(now, Tick{})
+		}
+		for old := id + 2 - clients; old <= id+1; old++ {
+			n.Step(at+life, Closed{1, old})
+		}
+	}
+	for now := 2 * life; now < 3*time.Second; now += sweepInterval {
+		n.Step(now, Tick{})
+	}
+	if n.dropsTooMany(Count{Port: vip.Port(), Conns: 1000, Dropped: 1000}, trialTime) {
+		t.Error("it blames a target on which they end just as soon")
 	}
 }
 

@@ -12,22 +12,21 @@ const (
 	// tolerated is the share of arrivals that any server may end in a trial, however few end at home.
 	tolerated = 0.1
 	// margin is how many times as fast as at home they may end besides.
-	margin = 2
+	margin = 3
 	// implausible is the chance below which a count is not put down to luck. It takes four arrivals to reach.
 	implausible = 5e-4
-	// fading is how much of its weight a turnover's past keeps at each step.
-	fading = 0.8
+	// turnoverStep is the least time between two counts of the open connections.
+	turnoverStep = 20 * time.Millisecond
 )
+
+// memories are how long a turnover's sums take to fade. The short one sees many end at once, and the long one a few.
+var memories = [2]time.Duration{2 * trialTime, 10 * trialTime}
 
 // A turnover is how fast one port's connections end here. Each counts for the last trialTime of its life, or for
 // all of a shorter one. Against the time that they have all been open, that is the share which are about to end.
 type turnover struct {
-	port   uint16
-	open   int           // as this step began
-	ending time.Duration // in this step
-	last   float64       // the share in the one before
-
-	pastEnding, pastOpen float64
+	port         uint16
+	ending, open [len(memories)]float64 // in seconds
 }
 
 type turnovers struct {
@@ -45,7 +44,10 @@ func (c Closing) apply(n *Node) {
 // countEnd counts a socket once: when its server closes it, if the worker says so, and otherwise when it has gone.
 func (n *Node) countEnd(e *entry, c Closing) {
 	if onTrial := n.countDropped(e.worker, c); !onTrial && !e.closing {
-		n.turnoverOf(e.worker.port).ending += min(n.now-e.since, trialTime)
+		t := n.turnoverOf(e.worker.port)
+		for i := range memories {
+			t.ending[i] += min(n.now-e.since, trialTime).Seconds()
+		}
 	}
 	e.closing = true
 }
@@ -71,7 +73,7 @@ func (n *Node) openOn(port uint16) (sockets int) {
 // stepTurnovers leaves a port that has no connections as it was, since those that have left it are still being judged.
 func (n *Node) stepTurnovers() {
 	took := n.now - n.turnovers.stepAt
-	if took < trialTime {
+	if took < turnoverStep {
 		return
 	}
 	n.turnovers.stepAt = n.now
@@ -79,33 +81,36 @@ func (n *Node) stepTurnovers() {
 		n.turnoverOf(w.port)
 	}
 	for _, t := range n.turnovers.ports {
-		now := n.openOn(t.port)
-		if most := max(t.open, now); most > 0 || t.ending > 0 {
-			open := float64(max(most, 1)) * min(took, 2*trialTime).Seconds()
-			t.last, t.pastEnding, t.pastOpen = t.ending.Seconds()/open, fading*t.pastEnding+t.ending.Seconds(), fading*t.pastOpen+open
+		open := n.openOn(t.port)
+		for i := 0; i < len(memories) && open > 0; i++ {
+			kept := math.Exp(-took.Seconds() / memories[i].Seconds())
+			t.ending[i], t.open[i] = kept*t.ending[i], kept*t.open[i]+float64(open)*min(took, trialTime).Seconds()
 		}
-		t.open, t.ending = now, 0
 	}
 }
 
-// lasting is the least share of a port's connections that may be expected to last so long.
-func (n *Node) lasting(port uint16, d time.Duration) float64 {
+// ending is the greatest share of a port's connections that may be expected to end in so long.
+func (n *Node) ending(port uint16, d time.Duration) (share float64) {
 	t := n.turnoverOf(port)
-	share := t.last + t.ending.Seconds()/trialTime.Seconds()/float64(max(t.open, n.openOn(port), 1))
-	if t.pastOpen > 0 {
-		share = max(share, t.pastEnding/t.pastOpen)
+	for i := range memories {
+		share = max(share, t.ending[i]/max(t.open[i], trialTime.Seconds()))
 	}
-	return math.Pow(1-min(share, 1), margin*max(d, trialTime).Seconds()/trialTime.Seconds())
+	return margin * share * max(d, trialTime).Seconds() / trialTime.Seconds()
 }
 
 // dropsTooMany reports whether c's server has ended more of them than can be put down to their having finished.
 func (n *Node) dropsTooMany(c Count, watched time.Duration) bool {
-	return c.Dropped > 0 && isImplausible(c.Dropped, c.Conns, 1-(1-tolerated)*n.lasting(c.Port, watched))
+	return c.Dropped > 0 && isImplausible(c.Dropped, c.Conns, tolerated+n.ending(c.Port, watched))
 }
 
-// missesTooMany has no tolerance. Where none ends at home, nothing but a loss explains one that has gone.
+// missesTooMany is dropsTooMany for those that went while no agent was watching.
 func (n *Node) missesTooMany(c Count, age time.Duration) bool {
-	return c.Missing > 0 && isImplausible(c.Missing, c.Conns, 1-n.lasting(c.Port, age))
+	return c.Missing > 0 && isImplausible(c.Missing, c.Conns, tolerated+n.ending(c.Port, age))
+}
+
+// missesAll has no tolerance. A worker that dies takes all that it was given, however few, and none is left to show otherwise.
+func (n *Node) missesAll(c Count, age time.Duration) bool {
+	return c.Missing > 0 && c.Missing == c.Conns && isImplausible(c.Missing, c.Conns, n.ending(c.Port, age))
 }
 
 // isImplausible reports whether so many of all would hardly happen, if each had the chance p. It uses Chernoff's bound.
