@@ -13,6 +13,9 @@
 | That excuse alone | With every daemon stopped, `relay status` shows all as down, and an operator may name them all. Hence the connection |
 | A reset always refuses | A host that has rebooted without its agent has lost its clients. If every front misses its gate, that is enough |
 
+**A wrong step.** A front that was asked directly, and did not name the gateway, at first counted as hearing it. That was the same mistake turned round: a front that has lost the store may still think it drained, and never ask.
+A second reader showed that a host which was off could then not be declared dead. Such a front now gives way to one that misses it.
+
 **Tests.** `TestADeathNeedsSomebodysWordThatTheGatewayIsSilent`, `TestNobodyIsDeclaredDeadOnlyBecauseEveryDaemonIsStopped`.
 
 **Cost.** If the fronts have hosts of their own and all are off, nobody can be declared dead until one is back. No client can be reset until then either. Each try takes up to a second more while a front has no report.

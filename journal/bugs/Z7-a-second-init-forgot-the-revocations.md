@@ -12,6 +12,9 @@
 | Take them from any node at any time | One stolen key could revoke every operator |
 | Have `relay init` read them | It runs on a host that may never have had a daemon |
 
-**Tests.** `TestOnlyRevocationsAreRecalledInANewFleetWithTheSameVIP`, `TestRevocationsOutlastASecondInit`, `TestAGatewayMayBringRevocationsOnlyToAFleetThatItIsFounding`.
+**A second reader broke it.** A removed host that booted before the named gateways joined, and stayed. Deleting its record, as [after a loss](Z6-a-removed-host-returned-with-the-store.md), is not sound in a store that is whole:
+a new host there may have clients. So a node that remembers an earlier fleet, and was not named, waits until a named gateway has joined. A first fleet starts as it did. A removed host whose disk was emptied does not wait.
+
+**Tests.** `TestAGatewayThatASecondInitNamesWaitsForNobody`, `TestOnlyRevocationsAreRecalledInANewFleetWithTheSameVIP`, `TestRevocationsOutlastASecondInit`, `TestAGatewayMayBringRevocationsOnlyToAFleetThatItIsFounding`.
 
 **Cost.** A key that is stolen before its gateway's first boot can revoke others. Between `relay init` and the first gateway's joining, a revoked certificate is still admitted.

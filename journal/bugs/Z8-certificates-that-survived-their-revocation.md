@@ -17,8 +17,10 @@
 
 A mark in new certificates would have been the plain fix for Z9. But those that are in use have none, and one that was issued just after a revocation would have stopped working at the upgrade.
 
+At first the command asked only the members in `--store`, which is the mistake of [Z16](Z16-members-that-the-command-did-not-see.md) again. A second reader showed that. It now asks all that the store lists.
+
 **Tests.** `TestACertificateFromAClockThatIsAheadCanBeRevoked`, `TestWhateverIsAdmittedCanBeRevoked`.
 
 **Cost.** A revocation waits up to 2 s for a member that is down.
 
-**Left.** A certificate that is dated ahead, and that no running member has seen, survives. Nothing in it differs from one that was issued a moment after the revocation, and `relay certs issue` does not talk to the fleet.
+**Left.** A certificate that is dated ahead, and that no member which answers has seen, survives. Nothing in it differs from one that was issued a moment after the revocation, and `relay certs issue` does not talk to the fleet.

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/lab"
+	"github.com/tidewater/relay/server/lab/labtest"
 	"github.com/tidewater/relay/server/lab/test/faults/rig"
 )
 
@@ -61,7 +62,7 @@ func TestARemovalSparesAMemberThatIsPausedAndUnlisted(t *testing.T) {
 }
 
 func TestACertificateFromAClockThatIsAheadCanBeRevoked(t *testing.T) {
-	r := rig.Start(t, lab.Options{Gateways: 1, Fronts: 1, Workers: 1, EchoOnly: true})
+	r := rig.Start(t, lab.Options{Gateways: 1, Fronts: 1, Stores: 3, Workers: 1, EchoOnly: true})
 	issued := t.TempDir()
 	authority, err := tls.LoadX509KeyPair(r.Dir()+"/authority/ca.pem", r.Dir()+"/authority/ca-key.pem")
 	r.Check(err)
@@ -78,7 +79,10 @@ func TestACertificateFromAClockThatIsAheadCanBeRevoked(t *testing.T) {
 		return h
 	}
 	alice := issue()
-	r.MustRelay("certs", "revoke", "alice")
+	stores, certs := r.Access() // she has used only the first
+	if got := labtest.Run(t, r.Command("front1", r.RelayCommand().Path, "certs", "revoke", "alice", "--store", stores[2].String(), "--certs", certs)); got.Code != 0 {
+		t.Fatalf("%+v", got)
+	}
 	r.Eventually("alice was shut out", func() bool { return alice.admittedBy(t, r) == 0 })
 	issue()
 }

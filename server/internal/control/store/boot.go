@@ -16,8 +16,8 @@ import (
 // It calls outdated if the node has lived since.
 func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members, outdated func()) error {
 	s.Heed(m.Members)
-	if m.Generation == "" { // it is of a fleet that has been founded again
-		return unlessRefused(s.keepRevoked(ctx, m.Members))
+	if m.Generation == "" {
+		return s.joinSecondFleet(ctx, m.Members, len(own.Gateways) > 0)
 	}
 	resp, err := s.txn(ctx, nil, clientv3.OpGet(stageKey))
 	g := resp.generation
@@ -43,6 +43,24 @@ func (s *Store) RemindAfterBoot(ctx context.Context, m Memory, own fleet.Members
 		err = errors.Join(err, s.In(g).keepFrontDrained(ctx, f))
 	}
 	return errors.Join(err, unlessRefused(s.In(g).keepDrained(ctx, own)))
+}
+
+// ErrFounding is for a node that has outlived its fleet's store, and that the new "relay init" did not name.
+var ErrFounding = errors.New("the fleet has been founded again, and this node waits for one of the gateways that 'relay init' named, which may know that it was removed")
+
+// joinSecondFleet is for a node that remembers an earlier fleet with these VIPs. Only the named gateways can bring that one's revocations.
+func (s *Store) joinSecondFleet(ctx context.Context, remembered fleet.Members, isGateway bool) error {
+	if err := unlessRefused(s.keepRevoked(ctx, remembered)); err != nil {
+		return err
+	}
+	m, err := s.Members(ctx)
+	opens := func(g fleet.Gateway) bool {
+		return g.Incarnation != fleet.NeverBooted || isGateway && s.id.Certificate().VerifyHostname(g.Addr.String()) == nil
+	}
+	if err == nil && len(m.Gateways) > 0 && !slices.ContainsFunc(m.Gateways, opens) {
+		return ErrFounding
+	}
+	return err
 }
 
 func (s *Store) keepFrontDrained(ctx context.Context, remembered fleet.Front) error {

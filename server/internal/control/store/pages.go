@@ -75,16 +75,16 @@ func (c *connection) pageAt(ctx context.Context, where string) ([]byte, error) {
 // IssuedPath is where a member of "relay store" says when the newest certificate that it has seen of a holder was issued, in Unix seconds.
 const IssuedPath = "/relay/issued"
 
-// LastIssued asks every member that it was told of, and returns the latest answer. Any other etcd has none.
-// It does without a member that is down, since a revocation must not wait for one.
-func (c *connection) LastIssued(ctx context.Context, holder string) int64 {
+// LastIssued asks the members at those hosts and ports, and returns the latest answer. Any other etcd has none.
+// It does without a member that is silent, since a revocation must not wait for one.
+func (c *connection) LastIssued(ctx context.Context, holder string, members []string) int64 {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
-	dates := make([]int64, len(c.members))
-	for i, member := range c.members {
+	dates := make([]int64, len(members))
+	for i, member := range members {
 		asking.Go(func() {
-			text, _ := c.pageAt(ctx, member.Endpoints()[0]+IssuedPath+"?holder="+url.QueryEscape(holder))
+			text, _ := c.pageAt(ctx, "https://"+member+IssuedPath+"?holder="+url.QueryEscape(holder))
 			dates[i], _ = strconv.ParseInt(string(text), 10, 64)
 		})
 	}

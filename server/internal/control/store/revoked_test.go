@@ -1,12 +1,14 @@
 package store_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/steering"
+	"github.com/tidewater/relay/server/internal/testkit/storetest"
 )
 
 func TestARemovedHostThatReachesAnEmptyStoreFirstIsPutOutAgain(t *testing.T) {
@@ -51,7 +53,12 @@ func TestRevocationsOutlastASecondInit(t *testing.T) {
 	e := startEtcd(t)
 	e.check(e.init(layout, 1))
 	revoked := fleet.Revocations{{Holder: "alice", Roles: fleet.OperatorRole, At: 1}}
-	e.check(e.RemindAfterBoot(e.ctx, store.Memory{Members: fleet.Members{Revoked: revoked}}, fleet.Members{}, func() { t.Error("its disk is not old") }))
+	boot := func(remembered fleet.Revocations) error {
+		return e.RemindAfterBoot(e.ctx, store.Memory{Members: fleet.Members{Revoked: remembered}}, fleet.Members{Gateways: make([]fleet.Gateway, 1)}, func() { t.Error("its disk is not old") })
+	}
+	e.expect(boot(nil), store.ErrFounding) // it was not named, and may have been removed
+	e.join(joinRequest(1, 7))
+	e.check(boot(revoked))
 	if got := e.members().Revoked; !slices.Equal(got, revoked) {
 		t.Errorf("the store has %v", got)
 	}
@@ -71,4 +78,12 @@ func TestANewKeyIsOwedFromARevocationUntilItsLastStep(t *testing.T) {
 		e.check(e.StepKeys(e.ctx, func(m fleet.Members) (steering.Keys, error) { return m.Keys.Next([16]byte{7}, true, 0), nil }))
 	}
 	expect(false, "at last")
+}
+
+func TestAGatewayThatASecondInitNamesWaitsForNobody(t *testing.T) {
+	e := startEtcd(t)
+	named := fleet.Gateway{Name: "gw1", Peer: steering.Peer{Addr: netip.MustParseAddr(storetest.Endpoint), Incarnation: fleet.NeverBooted}}
+	e.check(e.Init(e.ctx, layout, []fleet.Gateway{named}, []steering.Holdings{{Owner: named.Peer}}))
+	e.expect(e.RemindAfterBoot(e.ctx, store.Memory{}, fleet.Members{Fronts: make([]fleet.Front, 1)}, nil), store.ErrFounding)
+	e.check(e.RemindAfterBoot(e.ctx, store.Memory{}, fleet.Members{Gateways: make([]fleet.Gateway, 1)}, nil))
 }

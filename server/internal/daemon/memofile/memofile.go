@@ -53,7 +53,7 @@ func (f *File) LastBoot(pinned store.Memory) (m store.Memory, found bool) {
 	}
 	sameVIP := func(vip netip.Addr) bool { return slices.Contains(pinned.Layout.VIPs, vip) }
 	if m.Layout.HashKey != pinned.Layout.HashKey && slices.ContainsFunc(m.Layout.VIPs, sameVIP) {
-		return store.Memory{Members: fleet.Members{Revoked: m.Members.Revoked}}, len(m.Members.Revoked) > 0
+		return store.Memory{Members: fleet.Members{Revoked: m.Members.Revoked}}, true
 	}
 	return m, m.Generation != "" && m.Layout.HashKey == pinned.Layout.HashKey && m.Members.Versions.Check() == nil
 }

@@ -33,20 +33,26 @@ func (c *Client) certificateHolders(ctx context.Context, m fleet.Members) (all [
 	for _, f := range m.Fronts {
 		all = append(all, shown{who: f.Name, addr: netip.AddrPortFrom(f.Addr, wire.FrontPort).String(), role: fleet.FrontRole})
 	}
-	members := c.store.HostPorts()
-	voters, err := c.listVoters(ctx)
+	members, err := c.storeMembers(ctx)
 	if err != nil {
 		all = append(all, shown{who: "a member of the store that --store may lack", role: fleet.StoreRole})
-	}
-	for _, v := range voters { // one whose name is unknown here can be reached only by way of --store
-		if len(v.Addrs) > 0 && len(v.Endpoints) > 0 && !slices.ContainsFunc(members, func(addr string) bool { return v.IsAt(ctx, addr) }) {
-			members = append(members, v.Endpoints[0])
-		}
 	}
 	for _, addr := range members {
 		all = append(all, shown{who: "the store at " + addr, addr: addr, role: fleet.StoreRole})
 	}
 	return all
+}
+
+// storeMembers returns a host and port for each, though --store lacks it. With an error, it has only those of --store.
+func (c *Client) storeMembers(ctx context.Context) ([]string, error) {
+	members := c.store.HostPorts()
+	voters, err := c.listVoters(ctx)
+	for _, v := range voters { // one whose name is unknown here can be reached only by way of --store
+		if len(v.Addrs) > 0 && len(v.Endpoints) > 0 && !slices.ContainsFunc(members, func(addr string) bool { return v.IsAt(ctx, addr) }) {
+			members = append(members, v.Endpoints[0])
+		}
+	}
+	return members, err
 }
 
 func (c *Client) askToShow(ctx context.Context, all []shown) []shown {

@@ -26,17 +26,20 @@ type inquest struct {
 // doubt says why g may not be off.
 func (q inquest) doubt(g fleet.Gateway) error {
 	hearing, missing := q.Hearing(g.Peer), q.Missing(g.Peer)
+	var unsure []string // what they know of the fleet is old, so they may not be asking it at all
 	for _, name := range q.Absent() {
 		if s := q.asked[name]; slices.Contains(s.GetUnheardNames(), g.Name) {
 			missing = append(missing, name)
 		} else if s != nil {
-			hearing = append(hearing, name)
+			unsure = append(unsure, name)
 		}
 	}
 	mute := slices.DeleteFunc(q.Absent(), q.isOff)
 	switch {
 	case len(hearing) > 0:
 		return fmt.Errorf("%s can still hear it, so its host is not off", Abridge(hearing))
+	case len(missing) == 0 && len(unsure) > 0:
+		return fmt.Errorf("%s has lost the store, and has not missed it; give some front the store", Subject(unsure))
 	case q.answers && (len(q.Absent()) > 0 || len(missing) == 0):
 		return errors.New("its host answers, and not every front is there to say that it serves nobody; start its agent, or power it off")
 	case len(missing) == 0 && len(mute) > 0:

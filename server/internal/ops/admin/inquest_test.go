@@ -31,6 +31,7 @@ func TestADeathNeedsSomebodysWordThatTheGatewayIsSilent(t *testing.T) {
 		"the other front hears it":                     {other: &failover.Report{}},
 		"the other lacks the store, and misses it":     {asked: &wire.FrontStatus{UnheardNames: []string{"gw1"}}, dead: true},
 		"the other lacks the store, and hears it":      {asked: &wire.FrontStatus{}, alsoOff: "gw2"},
+		"one misses it, and the other is out of date":  {own: misses, asked: &wire.FrontStatus{}, dead: true},
 		"both hosts are off":                           {alsoOff: "gw2", dead: true},
 		"both are said to be off, and its kernel runs": {alsoOff: "gw2", answers: true},
 		"its kernel runs, and may serve by its front":  {other: misses, answers: true},

@@ -102,11 +102,15 @@ func (c *Client) remove(ctx context.Context, name string, host netip.Addr, role 
 	if err != nil {
 		return 0, err
 	}
+	members, err := c.storeMembers(ctx)
+	if err != nil {
+		return 0, err
+	}
 	var shared fleet.Roles
 	var issued int64
 	var asking sync.WaitGroup // meanwhile, since each may wait for a host that is off
 	asking.Go(func() { shared = c.playedWith(ctx, m, host) })
-	asking.Go(func() { issued = c.store.LastIssued(ctx, host.String()) })
+	asking.Go(func() { issued = c.store.LastIssued(ctx, host.String(), members) })
 	revoked := func() []fleet.Revocation {
 		if asking.Wait(); shared.HasAny(role) {
 			return nil
@@ -150,16 +154,13 @@ func (c *Client) finishRemoval(ctx context.Context, name string, host netip.Addr
 		}
 		kept, err = c.rolesLeft(ctx, m, host, role)
 	}
-	if err == nil {
-		r := m.Revoked.Latest(host.String())
-		if r.Roles == 0 {
-			r = revocation(r.Holder, 0, c.store.LastIssued(ctx, r.Holder))
-		}
-		if lost := fleet.AllRoles &^ kept; lost&^r.Roles != 0 {
-			err = c.revoke(ctx, fleet.Revocation{Holder: r.Holder, Roles: lost, At: r.At})
-		}
-		outlast(r)
+	r := m.Revoked.Latest(host.String())
+	if lost := fleet.AllRoles &^ kept; err == nil && lost != 0 && r.Roles == 0 {
+		err = c.revokeNow(ctx, r.Holder, lost)
+	} else if err == nil && lost&^r.Roles != 0 {
+		err = c.revoke(ctx, fleet.Revocation{Holder: r.Holder, Roles: lost, At: r.At})
 	}
+	outlast(r)
 	if err != nil {
 		return 0, fmt.Errorf("%s is removed, but its certificate may still have other roles, and the key has not changed: %w; run this again", name, err)
 	}

@@ -108,7 +108,11 @@ func revocation(holder string, roles fleet.Roles, lastIssued int64) fleet.Revoca
 }
 
 func (c *Client) revokeNow(ctx context.Context, holder string, roles fleet.Roles) error {
-	r := revocation(holder, roles, c.store.LastIssued(ctx, holder))
+	members, err := c.storeMembers(ctx)
+	if err != nil {
+		return err
+	}
+	r := revocation(holder, roles, c.store.LastIssued(ctx, holder, members))
 	defer outlast(r)
 	return c.revoke(ctx, r)
 }
