@@ -7,10 +7,12 @@
 **Fix.** The node's own role is revoked in the write that removes it. What needs questions, the other roles and the new key, is a second step that can be repeated.
 A run that finds no such node looks for it among the removed gateways and the fronts' enrolments, and takes that step. It reuses the removal's date, so it spares a certificate that was issued since.
 
+At first it took the first host of that name, and exited 0 with a later one unfinished, as a second reader showed. It now finishes each.
+
 Nobody runs a controller's removal again, since it looks only at nodes that are listed. So it asks the store whether a revocation is newer than the key, or a change of that is unfinished, and then changes it.
 
 Revoking first was rejected: a removal that is then refused would have shut a serving node out. Revoking all the roles in that write needs an answer about the store's member, which takes longest just when the host is off.
 
-**Tests.** `TestARemovalThatIsCutShortLeavesItsNodeOutAndCanBeFinished`, `TestANewKeyIsOwedFromARevocationUntilItsLastStep`, `TestTheKeyIsSeenToOnceNoRemovalIsRunning`.
+**Tests.** `TestASecondRunOfARemovalFindsEveryHostThatHadTheName`, `TestARemovalThatIsCutShortLeavesItsNodeOutAndCanBeFinished`, `TestANewKeyIsOwedFromARevocationUntilItsLastStep`, `TestTheKeyIsSeenToOnceNoRemovalIsRunning`.
 
 **Cost.** One more revocation is kept for each node. Removing a node a second time exits 0, and changes the key again.

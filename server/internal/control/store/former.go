@@ -77,15 +77,17 @@ func (s *Store) expireFormerFronts(ctx context.Context) error {
 	return s.inBatches(ctx, ops)
 }
 
-// LastAddrOfFront returns where a front of that name last had a record in this generation, if one has.
-func (s *Store) LastAddrOfFront(ctx context.Context, name string) (addr netip.Addr, _ error) {
+// AddrsOfFront returns each address at which a front of that name has had a record in this generation.
+func (s *Store) AddrsOfFront(ctx context.Context, name string) (addrs []netip.Addr, _ error) {
 	prefix := enrolledPrefix + name + "/"
-	resp, err := s.txn(ctx, nil, getPrefix(prefix, clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend)))
+	resp, err := s.txn(ctx, nil, getPrefix(prefix))
 	if err != nil {
-		return addr, err
+		return nil, err
 	}
 	for _, text := range names(results(resp, 0), prefix) {
-		addr, _ = netip.ParseAddr(text) // or it is another's, with a slash in its name
+		if addr, err := netip.ParseAddr(text); err == nil { // or it is another's, with a slash in its name
+			addrs = append(addrs, addr)
+		}
 	}
-	return addr, nil
+	return addrs, nil
 }

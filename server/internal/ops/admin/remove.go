@@ -126,23 +126,47 @@ func (c *Client) remove(ctx context.Context, name string, host netip.Addr, role 
 // ErrNeverThere says that the fleet remembers no such node.
 var ErrNeverThere = errors.New("no such node has been removed")
 
-// FinishRemoval does what a removal that was cut short may have left, for a node that had one of those roles. It returns that role.
+// FinishRemoval does what a removal that was cut short may have left, for each node that had that name and one of those roles. It reports on the latest.
 func (c *Client) FinishRemoval(ctx context.Context, name string, roles fleet.Roles) (role, kept fleet.Roles, _ error) {
 	m, err := c.Members(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
-	var host netip.Addr
-	if i := slices.IndexFunc(m.Removed, func(g fleet.Gateway) bool { return g.Name == name }); i >= 0 && roles.HasAny(fleet.GatewayRole) {
-		host, role = m.Removed[i].Addr, fleet.GatewayRole
-	} else if role = fleet.FrontRole; roles.HasAny(role) {
-		host, err = c.store.LastAddrOfFront(ctx, name)
+	fronts, err := c.store.AddrsOfFront(ctx, name)
+	if err != nil {
+		return 0, 0, err
 	}
-	if !host.IsValid() {
-		return 0, 0, cmp.Or(err, ErrNeverThere)
+	err = ErrNeverThere
+	for _, r := range removalsOf(m, name, fronts) {
+		if !roles.HasAny(r.role) {
+			continue
+		}
+		role = r.role
+		if kept, err = c.finishRemoval(ctx, name, r.host, r.role); err != nil {
+			break
+		}
 	}
-	kept, err = c.finishRemoval(ctx, name, host, role)
 	return role, kept, err
+}
+
+type removal struct {
+	host netip.Addr
+	role fleet.Roles
+}
+
+// removalsOf returns the latest last. A name may have been used on several hosts, and any of those may be the one that is unfinished.
+func removalsOf(m fleet.Members, name string, fronts []netip.Addr) (all []removal) {
+	for _, g := range m.Removed {
+		if g.Name == name {
+			all = append(all, removal{g.Addr, fleet.GatewayRole})
+		}
+	}
+	for _, addr := range fronts {
+		all = append(all, removal{addr, fleet.FrontRole})
+	}
+	date := func(r removal) int64 { return m.Revoked.Latest(r.host.String()).At }
+	slices.SortStableFunc(all, func(a, b removal) int { return cmp.Compare(date(a), date(b)) })
+	return all
 }
 
 // finishRemoval gives the host's other roles the date of the removal, so it may be run again after the host has had a new certificate.
