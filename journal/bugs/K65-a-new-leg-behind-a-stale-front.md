@@ -9,4 +9,4 @@ Its older connections are served there. But the SYN-ACK for the successor's new 
 
 **Not tried.** A gateway that has lost the store could copy what it has no socket for to its possible successors, as a successor does the other way. That is a change to the gate, and the cut gateway may not reach them.
 
-**Test.** `TestANewLegIsAnsweredBehindAStaleFront` replays the seed, and is expected to fail.
+**Test.** `TestANewLegIsAnsweredBehindAStaleFront` is expected to fail. It replayed that seed, until a change to the core gave the seed another course and CI failed for it. It now draws schedules with those two faults, of which about one in fifty shows it.

@@ -17,4 +17,6 @@ The seed's remainder chooses those schedules and no dice are drawn for it, so ev
 
 The first 50,000 seeds gave 297, and broke no promise.
 
-**The next such floor** is that for held packets: 5,000, against a usual 5,550 to 5,650.
+**Two more floors** were met the same day. Trials of a target move fewer connections early on, so CI counted 9 that moved after their end in 1,000 schedules, where it had been 21 and the floor is 10.
+Held packets fell from 5,550 to 5,170, against a floor of 5,000. Another seed in eight now has applications that outlast their connections, and the clients of those with cut links send every 3 ms.
+That gives 20 and 7,400, and no floor was lowered.

@@ -65,6 +65,8 @@ func (w *world) connect(t *tuple) *conn {
 	}
 	if w.sloth > 1 {
 		c.pace = w.between(50*ms, 150*ms) * w.sloth
+	} else if w.chatty {
+		c.pace = 3 * ms
 	}
 	c.planEnd()
 	w.conns = append(w.conns, c)

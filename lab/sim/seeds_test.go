@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
 )
@@ -33,11 +34,27 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 	}
 }
 
+// About one of these schedules in fifty shows it. A single seed would take another course with any change to the core.
 func TestANewLegIsAnsweredBehindAStaleFront(t *testing.T) {
+	const lasts = 12 * time.Second
 	bug := testkit.KnownBug(t, "K65")
-	if _, v := Run(Options{Seed: 576460753113455450}); v != nil && v.Promise == FailsStatic {
-		bug.Errorf("%v", v)
-	} else if v != nil {
-		t.Error(v)
+	staleFronts := func(w *weather) {
+		*w = weather{
+			troubles: troubles{declines: 0.4}, latency: 4 * ms, skew: 30 * ms, coarseness: 20 * ms,
+			grace: rowGrace, span: lasts, sloth: 4, restlessness: time.Second, drains: 0.5, dials: 0.3,
+			row: func(h *host) {
+				h.strike("a filter", filter, lasts, h)
+				h.strike("a filter on a front", makeFrontStale, lasts, h, h, h, h)
+				h.watchStalls(h.now + lasts)
+			},
+		}
+	}
+	for n := range uint64(2000) {
+		if _, v := Run(Options{Seed: GroupSeeds + n, theme: staleFronts}); v != nil && v.Promise == FailsStatic {
+			bug.Errorf("schedule %d: %v", n, v)
+			return
+		} else if v != nil {
+			t.Fatalf("schedule %d: %v", n, v)
+		}
 	}
 }

@@ -106,8 +106,7 @@ func TestEndedConnectionsMove(t *testing.T) {
 	const floor = 15 // for each thousand of TestSchedules
 	total := runManyWith(t, Options{theme: func(w *weather) {
 		if w.sloth == 1 && w.row == nil {
-			w.churn, w.slowEnds, w.restlessness, w.preemption = 1, 1, 10*ms, 0.5
-			w.faults = append(w.faults, killAgent, killAgent)
+			w.outlastConnections()
 		}
 	}}, *firstSeed, *schedules/4)
 	t.Logf("%12d %s, in %d more schedules", total[MovedEnded], MovedEnded, *schedules/4)

@@ -21,6 +21,7 @@ type weather struct {
 	faults       []func(*host)
 	row          func(*host) // the only fault, in a run that checks a row of table.go
 	gateways     int         // or zero for a few
+	chatty       bool        // clients send so often that most freezes hold packets
 	still        bool        // the operators do nothing
 
 	drains, churn, cookies, ghosts, bigQueues, pacing, noBeacons, desertions, relapses float64
@@ -59,9 +60,9 @@ const zoneSeeds = 1 << 58
 // hostSeeds is the first seed that loses a host which is its own front.
 const hostSeeds = 1 << 57
 
-// Faults at random times seldom cut a link while a socket is on loan, so one seed in so many aims at that.
+// Chance seldom cuts a link while a socket is on loan, or moves a connection that has ended. So one seed in so many aims at each.
 // The seed itself says which, since to draw it would change every other schedule.
-const tornLinksEvery = 8
+const aimedEvery = 8
 
 func drawWeather(c *clock, seed uint64) weather {
 	sometimes := func(p float64) float64 { return oneOf(c, 0, 0, p/4, p) }
@@ -105,8 +106,10 @@ func drawWeather(c *clock, seed uint64) weather {
 		w.chooseRow(c)
 	case kind < 0.3:
 		w.lengthen(c)
-	case seed%tornLinksEvery == 0:
-		w.tornLinks, w.restlessness = 0.8, 10*ms
+	case seed%aimedEvery == 0:
+		w.tornLinks, w.restlessness, w.chatty = 0.8, 10*ms, true
+	case seed%aimedEvery == 1:
+		w.outlastConnections()
 	}
 	if seed&GroupSeeds != 0 {
 		w.addLegs(c)
@@ -116,6 +119,12 @@ func drawWeather(c *clock, seed uint64) weather {
 		w.crowd = 8
 	}
 	return w
+}
+
+// outlastConnections has applications keep connections that have ended, while agents die and buckets keep moving.
+func (w *weather) outlastConnections() {
+	w.churn, w.slowEnds, w.restlessness, w.preemption = 1, 1, 10*ms, 0.5
+	w.faults = append(w.faults, killAgent, killAgent)
 }
 
 func (w *weather) addFaults(c *clock, from []func(*host), share float64) {
