@@ -194,6 +194,23 @@ func TestRunningOutOfDescriptorsOnlyDelays(t *testing.T) {
 	}
 }
 
+// startThreads leaves the runtime n idle threads. Each takes 5 KB of heap, and a busy host makes it start more at any time.
+func startThreads(n int) {
+	var locked, ended sync.WaitGroup
+	locked.Add(n)
+	ended.Add(n)
+	for range n {
+		go func() {
+			defer ended.Done()
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		}()
+	}
+	ended.Wait()
+}
+
 func TestAnIdleConnectionIsSmallAndHasNoGoroutine(t *testing.T) {
 	const count = 1000
 	ln := listen(t, alone(t), "127.0.0.1:0")
@@ -206,6 +223,7 @@ func TestAnIdleConnectionIsSmallAndHasNoGoroutine(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}
+	startThreads(runtime.GOMAXPROCS(0) + 16)
 	bytes, goroutines := heap(), runtime.NumGoroutine()
 	for i := range count {
 		var err error

@@ -71,7 +71,10 @@ func (f fleet) drainInBackground(stragglers int) (wait func()) {
 	drain := f.RelayCommand("drain", gateway)
 	drain.Stderr = &stderr
 	check(f.t, drain.Start())
-	eventually(f.t, "the buckets left", func() bool { g := f.gateway(gateway); return g.Buckets+g.Handoffs == 0 })
+	eventually(f.t, "the buckets left", func() bool {
+		g := f.gateway(gateway)
+		return g.State != "down" && g.Buckets+g.Handoffs == 0 // an agent that answers late is shown as down, with nothing
+	})
 	if g := f.gateway(gateway); g.Stragglers != stragglers || g.State != "draining" {
 		f.t.Fatalf("want %d stragglers, and a drain that waits for them: %+v", stragglers, g)
 	}
