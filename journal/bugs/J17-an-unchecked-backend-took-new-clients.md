@@ -20,4 +20,4 @@ An unchecked backend ranks below all that are up. See [the decision](../decision
 
 ## What it cost
 
-A new listener with several backends opens after their first checks: about 100 ms later, or 2 s if one is silent. If a reload replaces every other backend, a backup gets the clients of that moment.
+A new listener with several backends opens after their first checks: about 100 ms later, and 300 ms at most. If a reload replaces every other backend, a backup gets the clients of that moment.

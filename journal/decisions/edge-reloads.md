@@ -21,7 +21,8 @@ Updating in place has one danger that copies did not. A client that began its se
 ## Before the first check
 
 An unchecked backend ranks below every one that is up, even a backup. By itself that would give a starting process's first clients to whichever backend's check ended first, and they would stay on a backup.
-We thought of a second rank for backends that come late. It is simpler for a new pool to wait for its first checks, which takes about 100 ms, and 2 s at most.
+We thought of a second rank for backends that come late. It is simpler for a new pool to wait for its first checks, which takes about 100 ms.
+At first that wait had no bound but the check's own 2 s. The script of C4 then found the port still shut after 1 s, because one address was silent. It is now bounded at 300 ms, so a backend whose check is slower than that may lose its first clients to a backup.
 
 ## The test
 

@@ -113,11 +113,7 @@ func (e *Edge) Apply(routes []Route) error {
 	for _, r := range routes {
 		started = append(started, e.start(r)) // first, since a port that is open gets clients
 	}
-	for _, r := range started {
-		for _, p := range r.newPools(e.current(r.Listen)) {
-			p.AwaitChecks()
-		}
-	}
+	e.awaitChecks(started)
 	next, err := e.open(routes)
 	if err != nil {
 		for _, r := range started {

@@ -4,11 +4,15 @@ import (
 	"context"
 	"crypto/tls"
 	"slices"
+	"time"
 
 	"github.com/tidewater/relay/proxy/edge/limit"
 	"github.com/tidewater/relay/proxy/edge/pool"
 	"github.com/tidewater/relay/proxy/internal/reach"
 )
+
+// firstChecks outlasts the check of a backend that is near and well. One that is silent must not keep a port shut.
+const firstChecks = 300 * time.Millisecond
 
 // A Route says where one listener's clients go.
 type Route struct {
@@ -56,6 +60,17 @@ func (e *Edge) start(settings Route) *route {
 	}
 	r.inUse, r.end = context.WithCancel(context.Background())
 	return r
+}
+
+// awaitChecks keeps a new pool's first clients from all going to the backend whose check happens to end first.
+func (e *Edge) awaitChecks(started []*route) {
+	ctx, cancel := context.WithTimeout(context.Background(), firstChecks)
+	defer cancel()
+	for _, r := range started {
+		for _, p := range r.newPools(e.current(r.Listen)) {
+			p.AwaitChecks(ctx)
+		}
+	}
 }
 
 // newPools returns those that the other route lacks.

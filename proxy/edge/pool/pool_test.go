@@ -186,7 +186,7 @@ func TestHealthChecksTakeABackendOutAndPutItBack(t *testing.T) {
 	sound, _ := startWeb(t)
 	r, s := new(Registry), Settings{Backends: []Entry{{Address: flaky}, {Address: sound}}, CheckInterval: 10 * time.Millisecond, CheckHTTP: "/"}
 	p := start(t, r, s)
-	p.AwaitChecks()
+	p.AwaitChecks(t.Context())
 	p.members[1].count(1000)
 	search := p.Search(client)
 	dialling, _ := search.Next()
@@ -256,7 +256,7 @@ func TestABackendThatRefusesIsTakenOutAndPutBack(t *testing.T) {
 	flaky := fmt.Sprint("127.0.0.1:", name.(*syscall.SockaddrInet4).Port)
 	sound, _ := startWeb(t)
 	p := start(t, new(Registry), Settings{Backends: []Entry{{Address: flaky}, {Address: sound}}, CheckInterval: 20 * time.Millisecond})
-	p.AwaitChecks()
+	p.AwaitChecks(t.Context())
 	p.members[1].count(1000)
 	await(t, "it to be passed over", func() bool { return chosen(p, 1) == sound })
 	search := p.Search(client)

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -180,4 +181,16 @@ func TestALoneBackendsTLSIsCheckedWithTheClientsProtocols(t *testing.T) {
 		}
 		p.Stop()
 	}
+}
+
+func TestTheWaitForFirstChecksCanBeGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := start(t, new(Registry), Settings{Backends: []Entry{{Address: "10.0.0.1:80"}, {Address: "10.0.0.2:80"}}})
+		p.members[0].leave = func() {} // a check that never ends
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if p.AwaitChecks(ctx); ctx.Err() == nil {
+			t.Error("it did not wait")
+		}
+	})
 }

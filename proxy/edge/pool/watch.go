@@ -70,11 +70,16 @@ func (m *Member) endChecks() {
 	}
 }
 
-// AwaitChecks waits until each member has had its first check, if there is a choice among them.
-func (p *Pool) AwaitChecks() {
+// AwaitChecks waits until each member has had its first check, if there is a choice among them, or until ctx ends.
+func (p *Pool) AwaitChecks(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.checked.Broadcast()
+	})()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.members) > 1 && slices.ContainsFunc(p.members, func(m *Member) bool { return m.leave != nil && !m.checked }) {
+	for ctx.Err() == nil && len(p.members) > 1 && slices.ContainsFunc(p.members, func(m *Member) bool { return m.leave != nil && !m.checked }) {
 		p.checked.Wait()
 	}
 }
