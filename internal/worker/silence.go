@@ -94,11 +94,12 @@ func (s *socket) unansweredFor(within time.Duration) time.Duration {
 		return 0
 	}
 	seconds, _ := unix.GetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
+	// After a keepalive TCP waits for TCP_KEEPINTVL, even if that one is answered. Setting this option times the next one afresh.
+	if sooner := max(1, int(within/time.Second)); sooner <= seconds && info.Probes == 0 {
+		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, sooner)
+	}
 	if due := time.Duration(seconds) * time.Second; silence > due+due/8+time.Duration(info.Rto)*time.Microsecond { // the kernel's timers may be an eighth late
 		return silence
-	}
-	if sooner := max(1, int(within/time.Second)); sooner < seconds {
-		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, sooner)
 	}
 	return 0
 }

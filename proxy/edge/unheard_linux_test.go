@@ -161,3 +161,16 @@ func TestAClientThatDoesNotTakeItsLastBytesIsIdle(t *testing.T) {
 		t.Error("its stream ended with", err)
 	}
 }
+
+// The timeout is long enough for a second keepalive to fall due, and shorter than TCP's own wait for that.
+func TestAPeerThatAnswersItsKeepalivesIsIdle(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, kind{})
+	w.route.IdleTimeout = 7 * time.Second
+	w.route.Listen = reserve(t)
+	e := aloneEdge(t)
+	check(t, e.Apply([]Route{w.route}))
+	client := w.dialAt(e.listeners[w.route.Listen].Addr())
+	w.accept()
+	expectEnd(t, client, syscall.ECONNRESET)
+}
