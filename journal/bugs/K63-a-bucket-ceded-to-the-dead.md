@@ -31,3 +31,6 @@ An empty gateway that is on such a list sets another barrier every 100 ms. If th
 
 **Tests.** `TestADrainFailsUntilNoFrontSteersABucketToItsGateway` makes that state on a real fleet, and exits 0 too early without the fix. The seed is in `TestSeedsThatHaveFailed`.
 The planted bug "a drain that does not wait for its claims" was no longer caught, because the fronts' word now stops that drain too. It is planted with fronts that say nothing, which is the check that it was.
+
+**What the fix broke.** CI's `TestPlantedBugsAreCaught/no-epoch-check` failed: a front with that bug now held every drain up, so no gateway lost power and no client was harmed.
+That test is of the checker, and is unchanged. The planted bug now also has the front deny that it steers to anybody.

@@ -26,7 +26,7 @@ func newProgress() *progress { return &progress{changed: make(chan struct{}, 1)}
 func (p *progress) setReached(r store.Revision, table *steering.Tally, members fleet.Members) {
 	var steered []netip.Addr
 	for _, g := range members.Gateways {
-		if g.Mode != fleet.Serving && table.SteersTo(g.Addr) {
+		if g.Mode != fleet.Serving && steersTo(table, g.Addr) {
 			steered = append(steered, g.Addr)
 		}
 	}

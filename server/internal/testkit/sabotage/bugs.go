@@ -1,6 +1,7 @@
 package sabotage
 
 import (
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -119,6 +120,11 @@ func Merge(t steering.Table, h steering.Holdings) {
 			t.Steer(c.Bucket, h.Owner.Addr, c.Epoch)
 		}
 	}
+}
+
+// SteersTo is what a front tells a drain. With the planted bug it denies all, or no drain would end, and no client come to harm.
+func SteersTo(t *steering.Tally, gateway netip.Addr) bool {
+	return planted != NoEpochCheck && t.SteersTo(gateway)
 }
 
 // NewDetector stands in for [failover.NewDetector] on a front.
