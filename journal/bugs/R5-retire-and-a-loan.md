@@ -6,6 +6,8 @@
 
 **Fix.** Transfers and handoffs have the same record, which names the retiring workers that gave its connections, and tells them.
 
+It first told them as soon as connections were taken up. A tester's borrower said goodbye to a third, and `Retire` returned nil. It now waits for each trial.
+
 **Test.** `TestARetiringWorkerHearsWhatAnotherGatewayMadeOfItsConnections`, and the loan in `TestNoWayOfMovingHidesABadReleaseOrFeedsIt`.
 
 **Cost.** `Retire` waits for the trial, and up to 30 s for a gateway that says nothing. A worker may be told of a loss on another port, if one handoff carried both.

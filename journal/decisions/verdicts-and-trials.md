@@ -36,6 +36,7 @@ The target's separate lists of arrivals and of missing workers are gone, and so 
 - Three more fields on each `Conn` put an idle connection over 1 KiB. They fit in the socket's padding.
 
 **Cost.** Each drain, move, loan and `Retire` that moves a connection takes a second longer for its first trial, or three, and a command or `Retire` as long again for its last. With only the first, on a busy machine, 3,000 quiet clients drained in 1.4 s if their handlers read, 3.9 s if they only waited on `Moving`, and 7.5 s if they first slept for 1.5 s. A test of a hundred drains went from 52 s to 131 s. Under `--deadline` nothing is held.
+A crashed port's new clients wait for the trial of the other ports' clients: a tester's worst connect went from 2.1 s to 3.1 s, or to between 5.1 and 7.1 s if those handlers only wait. It was kept, since connections come before time.
 
 **What is left.**
 - A release that reads or writes, and ends its clients more than a second later, passes. So does one that says goodbye to three clients or fewer, or on a port where a quarter of all connections end each second.

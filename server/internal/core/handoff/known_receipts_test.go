@@ -27,3 +27,15 @@ func TestAServerThatEndsManyAtOnceForItsOwnReasonsIsNotBlamed(t *testing.T) {
 		bug.Errorf("it says: %v", n.Barred(there.Addr))
 	}
 }
+
+func TestABarIsLiftedByAWorkerThatCameBeforeItsSourceLooked(t *testing.T) {
+	bug := testkit.KnownBug(t, "R6b")
+	n := newNode(0)
+	cutOffBy(n, 7)
+	for range 2 {
+		n.Step(0, Stated{there.Addr, Statement{Incarnation: 1, Workers: []Beacon{{vip.Port(), "the replacement"}}}})
+	}
+	if n.Barred(there.Addr).Given() {
+		bug.Errorf("it takes the replacement for the worker that exited")
+	}
+}
