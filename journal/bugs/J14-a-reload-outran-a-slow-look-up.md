@@ -13,6 +13,7 @@ The look-up waited 10 s for both families. The reload waited 5 s, and then put a
 ## The fix
 
 One family's addresses wait only 1 s for the other's. A reload that would give a route a name with no address is refused.
+At first that also refused a change of `listen` beside a spare name that had never had an address, as another tester found. A name that is in use now passes in any route that has another backend.
 
 ## The test
 

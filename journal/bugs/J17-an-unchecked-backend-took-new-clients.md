@@ -12,12 +12,12 @@ The zero verdict is "up", and the choice did not ask whether there had been a ch
 
 ## The fix
 
-An unchecked backend ranks below all that are up. See [the decision](../decisions/edge-reloads.md).
+An unchecked backend ranks below the others that are up. See [the decision](../decisions/edge-reloads.md).
 
 ## The test
 
-`TestANewBackendWaitsForItsFirstCheck`.
+`TestANewBackendWaitsForItsFirstCheck` and `TestReplacingEveryOtherBackendSendsNoClientToTheBackup`.
 
 ## What it cost
 
-A new listener with several backends opens after their first checks: about 100 ms later, and 300 ms at most. If a reload replaces every other backend, a backup gets the clients of that moment.
+A new listener with several backends opens after their first checks: about 100 ms later, and 300 ms at most. If a reload replaces every backend but a backup, the new ones get clients before their first check, since nothing is known to be down.

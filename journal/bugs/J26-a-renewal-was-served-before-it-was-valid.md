@@ -13,6 +13,7 @@ Dates were checked only at a start or a reload.
 ## The fix
 
 A certificate that is not valid does not replace one that is. It is logged, and is taken once it becomes valid or the last one ceases to be. A reload keeps to that.
+At first a reload did so for only the last of the listeners that shared a file, as another tester found.
 
 ## The test
 

@@ -23,6 +23,7 @@ Only the last was built. The others were ruled out by reading package net.
 - One family waits 1 s for the other. So a new name is not dialled in whichever family came first, and a server that ignores IPv6 costs 1 s and not 10.
 
 The first idea was to fix the full name for good at the first answer. But a process that starts while its own zone fails would then stay with another domain's host for ever, which the old code did not.
-So a domain that was passed over for a failure is asked again until it answers. Refusing to pass over it at all would leave a host with one dead search domain without backends, though every other program there works.
+The second was to ask again only the domains that had failed. A tester then started the edge 2 s before its backend's record existed, under a search domain with a wildcard, and 20 of 20 clients went to the wildcard's host for good.
+So every earlier domain is asked each time, as the host's own resolver would. Refusing to pass over a domain that fails would leave a host with one dead search domain without backends, though every other program there works.
 
 What is left: during such a start, the later domain's host does get clients. A full name with a final dot rules that out.

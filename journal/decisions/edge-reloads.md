@@ -20,9 +20,12 @@ Updating in place has one danger that copies did not. A client that began its se
 
 ## Before the first check
 
-An unchecked backend ranks below every one that is up, even a backup. By itself that would give a starting process's first clients to whichever backend's check ended first, and they would stay on a backup.
-We thought of a second rank for backends that come late. It is simpler for a new pool to wait for its first checks, which takes about 100 ms.
-At first that wait had no bound but the check's own 2 s. The script of C4 then found the port still shut after 1 s, because one address was silent. It is now bounded at 300 ms, so a backend whose check is slower than that may lose its first clients to a backup.
+An unchecked backend ranks below the others that are up. By itself that would give a starting process's first clients to whichever backend's check ended first.
+So a new pool waits for its first checks, which takes about 100 ms.
+At first that wait had no bound but the check's own 2 s. The script of C4 then found the port still shut after 1 s, because one address was silent. It is now bounded at 300 ms.
+
+At first it ranked below a backup too. A tester replaced the only other backend in a reload, and 14 and 17 of 300 clients stayed on the backup, though nothing was down.
+A backup now comes first only once some other backend has been checked. Holding clients until the check ends would keep both rules in every case. It was not built, since we had not studied what a pair that blocks outside its dial does to the others and to a move.
 
 ## The test
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tidewater/relay/proxy/edge/names"
@@ -51,19 +52,33 @@ func (n Names) Release() {
 }
 
 // checkNames refuses a reload that would give a rule a backend with no address. A process that is starting has nothing better to serve by.
+// A name that is in use already is no worse in another rule, if that has some backend with an address.
 func (e *Edge) checkNames(routes []Route, found Names) error {
 	if e.listeners == nil {
 		return nil
 	}
+	serves := func(entry pool.Entry) bool { return entry.Retire == 0 && len(found.Addrs(entry)) > 0 }
 	for _, r := range routes {
 		for _, rule := range r.AllRules() {
 			last := e.current(r.Listen).poolOf(rule.Match)
 			for _, entry := range rule.Backends {
-				if entry.Retire == 0 && len(found.Addrs(entry)) == 0 && (last == nil || !last.Follows(entry.Name())) {
+				switch {
+				case entry.Retire != 0 || serves(entry), last != nil && last.Follows(entry.Name()):
+				case e.follows(entry.Name()) && slices.ContainsFunc(rule.Backends, serves):
+				default:
 					return fmt.Errorf("backend: %s has no address just now; reload once it has one", entry.Address)
 				}
 			}
 		}
 	}
 	return nil
+}
+
+func (e *Edge) follows(host string) bool {
+	for listen := range e.listeners {
+		if slices.ContainsFunc(e.current(listen).rules, func(r *rule) bool { return r.pool.Follows(host) }) {
+			return true
+		}
+	}
+	return false
 }

@@ -82,4 +82,6 @@ func TestAReloadToANameWithNoAddressIsRefused(t *testing.T) {
 	e.backends.Names.Resolver, w.route.Listen = failingDNS{}, "127.0.0.1:0"
 	check(t, e.Apply([]Route{w.route})) // a start has nothing better
 	check(t, e.Apply([]Route{w.route})) // and this changes nothing
+	w.route.Listen, w.route.Settings = "127.0.35.2:0", poolOf("app.test:80", w.backend.Addr().String())
+	check(t, e.Apply([]Route{w.route})) // and the name is not new
 }

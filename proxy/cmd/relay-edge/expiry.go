@@ -24,12 +24,12 @@ var expiryDesc = prometheus.NewDesc("relay_edge_certificate_expiry_timestamp_sec
 type certificates map[string]dated
 
 type dated struct {
-	term  func() (from, until time.Time) // in which what is in use now is valid; zero if that is for ever
-	chain *servertls.Certificate         // nil for a revocation list
+	term   func() (from, until time.Time) // in which what is in use now is valid; zero if that is for ever
+	chains []*servertls.Certificate       // one for each listener or route that has loaded the file; none for a revocation list
 }
 
-func datedChain(c *servertls.Certificate) dated {
-	return dated{chain: c, term: func() (from, until time.Time) {
+func (all certificates) add(file string, c *servertls.Certificate) {
+	all[file] = dated{chains: append(all[file].chains, c), term: func() (from, until time.Time) {
 		leaf := c.Current().Leaf
 		return leaf.NotBefore, leaf.NotAfter
 	}}
@@ -38,8 +38,10 @@ func datedChain(c *servertls.Certificate) dated {
 // succeed keeps a reload from putting a renewal in use before it is valid.
 func (all certificates) succeed(last certificates) {
 	for file, d := range all {
-		if d.chain != nil && last[file].chain != nil {
-			d.chain.Succeed(last[file].chain)
+		if before := last[file].chains; len(before) > 0 {
+			for _, chain := range d.chains {
+				chain.Succeed(before[0])
+			}
 		}
 	}
 }

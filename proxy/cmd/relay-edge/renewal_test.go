@@ -50,7 +50,7 @@ func TestTheExpiryIsThatOfTheCertificateInUse(t *testing.T) {
 func TestARenewalWaitsUntilItIsValidThoughThereIsAReload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, from := testcert.New(t, "a.test"), time.Now().Add(time.Minute)
-		args := []string{"--listen", ":443", "--backend", "a:1", "--cert", first.File}
+		args := []string{"--listen", ":443", "--backend", "a:1", "--cert", first.File, "--backend-tls", "--backend-cert", first.File}
 		before, err := load(args)
 		check(t, err)
 		check(t, os.Rename(testcert.NewFrom(t, "a.test", from).File, first.File))
@@ -62,6 +62,11 @@ func TestARenewalWaitsUntilItIsValidThoughThereIsAReload(t *testing.T) {
 			for _, s := range []*settings{before, after} {
 				if got, _ := s.certificates[first.File].term(); got.Equal(from) != renewed {
 					t.Errorf("at %v, the one in use is valid from %v", time.Now(), got)
+				}
+				served, _ := s.routes[0].TLS.GetCertificate(nil)
+				shown, _ := s.routes[0].BackendTLS().GetClientCertificate(nil)
+				if served.Leaf.NotBefore.Equal(from) != renewed || shown.Leaf.NotBefore.Equal(from) != renewed {
+					t.Errorf("at %v, clients get one from %v, and backends one from %v", time.Now(), served.Leaf.NotBefore, shown.Leaf.NotBefore)
 				}
 			}
 		}

@@ -34,8 +34,7 @@ type looker struct {
 	host    string
 	changed func([]netip.Addr)
 
-	fullName string   // that has answered
-	unheard  []string // those that come before it in the search, and have only ever failed
+	fullName string // that has answered
 	families [2][]netip.Addr
 	addrs    []netip.Addr // of both
 	failing  bool
@@ -46,22 +45,20 @@ type answer struct {
 	err   error
 }
 
-// look never goes past the full name that has answered, since a later one is another domain's host.
+// look never goes past the full name that has answered, since a later one is another domain's host. An earlier one may come to exist.
 func (l *looker) look(ctx context.Context) {
 	search := l.FullNames(l.host)
-	if slices.Contains(search, l.fullName) {
-		search = append(slices.DeleteFunc(search, func(full string) bool { return !slices.Contains(l.unheard, full) }), l.fullName)
+	if at := slices.Index(search, l.fullName); at >= 0 {
+		search = search[:at+1]
 	}
-	var unheard []string
 	var failure error
 	for _, full := range search {
 		found, err := l.ask(ctx, full)
 		if found {
-			l.unheard, l.failing = unheard, false
+			l.failing = false
 			return
-		} else if err != nil {
-			unheard, failure = append(unheard, full), err
 		}
+		failure = cmp.Or(err, failure)
 	}
 	if !l.failing && ctx.Err() == nil {
 		slog.Warn("cannot look up a backend; its last addresses serve", "name", l.host, "addresses", l.addrs, "error", cmp.Or(failure, errNoAddress))

@@ -60,9 +60,10 @@ func TestOnlyAnAnswerChangesANamesAddresses(t *testing.T) {
 			{zone{"10.0.0.3 fails", other}, "[10.0.0.3]"},
 			{zone{"fails fails", other}, "[10.0.0.3]"},
 		},
-		"an earlier domain lacks it": {
+		"it comes to exist in an earlier domain": {
 			{zone{"none none", "10.0.0.1 none"}, "[10.0.0.1]"},
-			{zone{other, "10.0.0.2 none"}, "[10.0.0.2]"},
+			{zone{"10.0.0.2 none", other}, "[10.0.0.2]"},
+			{zone{"none none", other}, "[10.0.0.2]"},
 		},
 		"each family has its own answer": {
 			{zone{"10.0.0.1 fd00::1", other}, "[10.0.0.1 fd00::1]"},

@@ -194,3 +194,17 @@ func TestTheWaitForFirstChecksCanBeGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestReplacingEveryOtherBackendSendsNoClientToTheBackup(t *testing.T) {
+	old, _ := startWeb(t)
+	backup, _ := startWeb(t)
+	added, _ := startAsked(t)
+	s := Settings{Backends: []Entry{{Address: old}, {Address: backup, Backup: true}}, CheckInterval: time.Hour, CheckHTTP: "/"}
+	p := start(t, new(Registry), s)
+	p.AwaitChecks(t.Context())
+	s.Backends = []Entry{{Address: added}, s.Backends[1]}
+	p.Update(s)
+	if got := chosen(p, 20); got != added && !p.members[0].now().checked {
+		t.Error("clients go to", got)
+	}
+}

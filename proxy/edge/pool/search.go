@@ -81,8 +81,9 @@ func (s *Search) Next() (Attempt, bool) {
 func (s *Search) choose() *Member {
 	p, now, bestRank := s.pool, time.Now(), math.MaxInt
 	p.best, p.options = p.best[:0], p.options[:0]
+	anyChecked := slices.ContainsFunc(p.members, func(m *Member) bool { return m.checked && !m.backup })
 	for _, m := range p.members {
-		rank := s.rank(m, now)
+		rank := s.rank(m, now, anyChecked)
 		if rank > bestRank || slices.Contains(s.tried, m) {
 			continue
 		}
@@ -99,10 +100,12 @@ func (s *Search) choose() *Member {
 }
 
 // rank counts what speaks against a member. Each fault outweighs all those after it.
-func (s *Search) rank(m *Member, now time.Time) (rank int) {
+// Unless some member that is no backup has been checked, nothing says that a backup is needed.
+func (s *Search) rank(m *Member, now time.Time, anyChecked bool) (rank int) {
 	shunned := s.shuns(m) // a pair that can never move is worse than a dial that may fail again
 	for _, fault := range [...]bool{
-		m.IsForbidden(), m.verdict == health.Unreachable || m.unheard, m.verdict == health.Unwilling, shunned || now.Before(m.avoidUntil), !m.checked, m.backup, shunned,
+		m.IsForbidden(), m.verdict == health.Unreachable || m.unheard, m.verdict == health.Unwilling, shunned || now.Before(m.avoidUntil),
+		!m.checked && anyChecked, m.backup, !m.checked, shunned,
 	} {
 		if rank *= 2; fault {
 			rank++
