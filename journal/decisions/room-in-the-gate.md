@@ -30,6 +30,7 @@ The simulation ran with maps of a few routes. No draft broke a promise of safety
 | Only a handoff that brings a bucket to its stragglers may pass the bound | 1 of 1,750 schedules. A full successor would not give back an empty bucket, and the others waited behind it. Now any giving back may begin. |
 | One bound for cessions and lists | 8 of 21,000. Two gateways each held the other's stragglers, and neither had room for the other's list. Now each kind of work leaves a margin for the next: new stragglers, then lists, then reunions. |
 | A cession counts every route | 4 of 21,000. A successor that was full of a holder's routes lost those buckets in turn. Only ceding them frees those routes, so a cession now leaves them out of its count. |
+| It leaves out only the routes of the buckets that it has lost | 1 of 17,500, in CI: [M1c](../bugs/M1c-a-cession-waited-for-its-own-end.md). It now leaves out those of all its stragglers elsewhere. |
 | As built | None of 35,000, nor of 10,000 more whose maps are too small for one bucket, where only safety is checked. |
 
 With maps of the real size, 7,200 schedules of six kinds of weather gave the same counts before and after.

@@ -130,6 +130,21 @@ func TestAGatewayWithMoreFlowsThanRoutesCedesInParts(t *testing.T) {
 	}
 }
 
+// Those may be able to follow their bucket only once the gateway has returned, and has raised its claim.
+func TestACessionDoesNotWaitForAnotherBucketsStragglers(t *testing.T) {
+	g := newSmallGate(t, Leftovers{})
+	lost, kept := g.bucket(0), g.bucket(1)
+	g.own(lost, 1)
+	g.own(kept, 1)
+	g.serve(g.flowsIn(0, 3)...)
+	for _, f := range g.flowsIn(1, 5) {
+		g.sendAway(kept.add(f), there.Addr)
+	}
+	if g.step(supersededIn(1)); lost.owned() {
+		t.Errorf("it has not ceded, with %d routes of %d in use", g.flowRoutes, fewRoutes.Map)
+	}
+}
+
 func TestABucketThatOutgrowsTheMapAsItIsHeldStays(t *testing.T) {
 	for name, hold := range map[string]func(*smallGate, *bucket) ID{
 		"a cession": func(g *smallGate, _ *bucket) ID { g.Step(0, supersededIn(1)); return g.ceding.id },

@@ -80,8 +80,8 @@ func (e Superseded) apply(n *Node) {
 // thoseThatFit stops at about a margin's worth of writes to the gate, since their clients' packets are held until all are done.
 func (n *Node) thoseThatFit(owners []Owner) (fit []Owner) {
 	spare, taken := n.spareRoutes(forStragglers), 0
-	for _, o := range owners {
-		spare += n.bucket(o.Bucket).stragglersElsewhere() // nothing but a cession frees their routes
+	for _, b := range n.split {
+		spare += b.stragglersElsewhere() // their holders may obey a later claim, and so wait for this gateway's return
 	}
 	spare = max(min(spare, n.spareRoutes(wholeMap)), 0)
 	for _, o := range owners {
