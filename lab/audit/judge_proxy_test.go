@@ -25,6 +25,7 @@ func TestJudgesBehindTheProxy(t *testing.T) {
 		{"nothing wrong", "", func(*sample, *caller) {}},
 		{"a second OPEN", "X1", func(_ *sample, c *caller) { c.opens++ }},
 		{"a line that the backend got twice", "X1", func(_ *sample, c *caller) { c.lines = append(c.lines, "PING bye\n"...) }},
+		{"a doubt about a client that stayed", "X1", func(_ *sample, c *caller) { c.doubts = []doubt{{0, 1}} }},
 		{"a DISCONNECT for a client that stayed", "X1", func(_ *sample, c *caller) { c.left = 3 * sec }},
 		{"a last line that the backend never got", "X6", func(s *sample, c *caller) { s.subscriber.leaves, c.lines = true, c.lines[:8] }},
 		{"a call to the auth service", "T5", func(s *sample, _ *caller) { s.logins++ }},

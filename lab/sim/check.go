@@ -43,9 +43,7 @@ func (v *Violation) String() string {
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
-	if w.tight && (p == Settles || p == TakesBack || p == DrainsGoOn) {
-		w.over = true // one bucket's flows may not fit
-	} else if w.violation == nil {
+	if w.violation == nil {
 		w.violation, w.over = &Violation{p, w.now, fmt.Sprintf(format, args...)}, true
 		w.logf("%v", w.violation)
 	}

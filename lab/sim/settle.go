@@ -27,13 +27,19 @@ func (w *world) settle() {
 	}
 	unrest, timeout := w.unrest(), restTimeout+w.grace
 	if w.closing {
-		unrest, timeout = cmp.Or(unrest, w.leftovers()), forgetTimeout
+		unrest, timeout = cmp.Or(unrest, w.unfinished(), w.leftovers()), forgetTimeout
+	}
+	if w.tight && w.now > w.healedAt+restTimeout+w.grace { // one bucket's flows may not fit, but the clients must still finish
+		unrest = ""
+		if w.closing {
+			unrest = w.unfinished()
+		}
 	}
 	switch {
 	case unrest != "" && w.now > w.healedAt+timeout:
 		w.fail(Settles, "%s", unrest)
 	case unrest != "":
-	case !w.closing && w.still && !w.isAsDealt():
+	case !w.closing && w.still && !w.tight && !w.isAsDealt():
 		if w.now > w.healedAt+timeout {
 			w.fail(TakesBack, "the store has %v", w.store.holdings)
 		}
@@ -114,13 +120,18 @@ func (h *host) unrest() string {
 	return ""
 }
 
-// leftovers names something that has outlived the clients, if anything has.
-func (w *world) leftovers() string {
+// unfinished names a client that is still waiting. With no room for its bucket's lists, one that is already lost may get no reset.
+func (w *world) unfinished() string {
 	for _, c := range w.conns {
-		if !c.done {
+		if !c.done && (!w.tight || !c.excused) {
 			return c.String() + " has not finished"
 		}
 	}
+	return ""
+}
+
+// leftovers names something that has outlived the clients, if anything has.
+func (w *world) leftovers() string {
 	for _, h := range w.running() {
 		switch {
 		case len(h.gate.records) > 0:

@@ -56,6 +56,11 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// TestQuietSocketsMoveInPlace has this weather too, but there a quiet socket is seldom lent.
+func TestBrittleLinks(t *testing.T) {
+	runManyWith(t, Options{theme: brittleLinks}, *firstSeed+*schedules, *schedules/5)
+}
+
 // The usual weather seldom has a running gateway declared dead. So for every four of its schedules, one more is made for that.
 func TestFalseDeaths(t *testing.T) {
 	const floor = 190 // for each thousand of TestSchedules

@@ -110,7 +110,7 @@ func (w *world) expectDrains(victim *host) {
 	w.after(held-time.Second, func() {
 		for _, h := range w.running() {
 			since := h.agent.drainingSince
-			if h != victim && !party(h) && !party(w.machines[0].current) && since != 0 && w.now > since+longestDrain {
+			if !w.tight && h != victim && !party(h) && !party(w.machines[0].current) && since != 0 && w.now > since+longestDrain {
 				w.fail(DrainsGoOn, "%v has been draining since %v: %+v", h, since, h.agent.node.Status())
 			}
 		}

@@ -51,6 +51,17 @@ func TestAReplyWaitsForTheLogThoughItMoves(t *testing.T) {
 	c.expect("goal", "question")
 }
 
+func TestAClientWithNoChannelIsAnsweredWhileTheLogIsAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience})
+	path := w.cutOffLog()
+	c := w.dial("")
+	c.control(`{"type":"unsubscribe","channel":"news"}`)
+	path.Hold()
+	c.echo("still there")
+	path.Release()
+}
+
 func TestRepliesThatOverfillTheQueueInTheLogsOutageCloseTheirClient(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, hold.Config{Timeout: faultTimeout})

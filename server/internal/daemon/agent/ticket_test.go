@@ -13,6 +13,9 @@ func TestATicketOpensOnlyUnchangedAndForItsOwnSocket(t *testing.T) {
 	if ticket, err := key.open(7, sealed); err != nil || ticket.dormant.Clock != 9 {
 		t.Fatalf("it opened as %v, %v", ticket, err)
 	}
+	if got, err := key.open(7, key.issue(7, nil)); err != nil || got != (ticket{adopted: true}) {
+		t.Errorf("a running socket's opened as %+v, %v", got, err)
+	}
 	if _, err := key.open(8, sealed); err == nil {
 		t.Error("it opened for another socket")
 	}

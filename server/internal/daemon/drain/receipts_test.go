@@ -164,6 +164,13 @@ func TestADrainWithALimitGivesUpTrialsBeforeReceipts(t *testing.T) {
 	})
 }
 
+func TestAnOperationCountsTheConnectionsThatHaveNoReceipt(t *testing.T) {
+	op := &Operation{gateway: &receiptedGateway{accounts: map[netip.Addr]handoff.Account{three[0].Peer.Addr: {Unconfirmed: 1}, three[1].Peer.Addr: {Unconfirmed: 2}}}}
+	if op.readReceipts(); op.unconfirmed.Load() != 3 {
+		t.Errorf("%d are unconfirmed", op.unconfirmed.Load())
+	}
+}
+
 func TestTheLastReceiptsDoNotUseUpALimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		op := &Operation{gateway: mutedGateway{onTrial: 1}, within: time.Second, begun: time.Now()}
