@@ -43,3 +43,32 @@ func TestAHandoffWakesOneProcessForAllItsPorts(t *testing.T) {
 		t.Errorf("the sockets went to processes %v, not %v", got, want)
 	}
 }
+
+func TestWhatAnOldLinkSaidCostsNoWorkerItsSocket(t *testing.T) {
+	n := newNode(0)
+	n.own(n.bucketOf(theFlow), 1)
+	join := func(id WorkerID, process int, beacon string) {
+		n.Step(0, Joined{Worker: id, Process: process, Port: vip.Port(), Capacity: 100, Beacon: beacon})
+	}
+	join(2, 2, "giver")
+	n.Step(0, Opened{Worker: 2, Socket: 7, Flow: theFlow})
+	n.Step(0, Ready{Worker: 2})
+	join(3, 2, "giver") // it has passed the socket on, and the end of its old link is late
+	join(4, 4, "taker")
+	n.Step(0, Opened{Worker: 4, Socket: 7, Flow: theFlow})
+
+	var resumed bool
+	for _, e := range []Event{Suspended{Loan: Loan{Handoff: 9, Worker: 4, Socket: 7}}, Ready{Worker: 4}, Tick{}, Left{Worker: 2}, Tick{}} {
+		for _, action := range n.Step(0, e) {
+			switch action.(type) {
+			case Release:
+				t.Fatalf("after %T it had the only copy closed", e)
+			case Resume:
+				resumed = true
+			}
+		}
+	}
+	if !resumed {
+		t.Error("the socket stays suspended")
+	}
+}
