@@ -173,6 +173,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [J26: a renewal was served before it was valid](J26-a-renewal-was-served-before-it-was-valid.md)
 - [J27: a limit with a leading zero was octal](J27-a-leading-zero-was-octal.md)
 - [J40: the `Connection: close` that the edge adds changes what a backend does](J40-connection-close-changes-the-backend.md)
+- [J42: a reload that widens a listener resets a few handshakes](J42-a-wider-listener-resets-handshakes.md)
 - [K12: a lost roll was not given its own timeout](K12-a-lost-rolls-timeout.md)
 - [K13: a move restarted a `PUB`'s retries](K13-pub-retries.md)
 - [K14: idle clients do not show that their gateway is alive (partly open)](K14-idle-clients-prove-nothing.md)
@@ -212,6 +213,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [K63: a drain ended while the fronts still steered a bucket to its gateway](K63-a-bucket-ceded-to-the-dead.md)
 - [K64: the simulation's fronts did not remind a wiped store of a death](K64-the-model-forgot-a-death.md)
 - [K65: a new leg waits while a stale front feeds a gateway that has been bypassed (open)](K65-a-new-leg-behind-a-stale-front.md)
+- [K66: what an old link had said cost a socket](K66-an-old-link-cost-a-socket.md)
 - [L1: a move threw away a departed client's last messages](L1-unread-input.md)
 - [L2: a power loss of the log took confirmed publications](L2-log-power-loss.md)
 - [L3c: an outside NATS loses confirmed messages after three faults](L3c-a-nats-member-on-an-old-disk.md)
@@ -251,6 +253,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [L40: the proxy cut 256 KiB out of the middle of an upload](L40-a-hole-in-an-upload.md)
 - [L41: Tidewater dropped its last replies to a WebSocket client that half-closed](L41-a-half-closed-websocket.md)
 - [M1b: a large gateway waits for a dead successor](M1b-a-large-gateway-waits-for-a-dead-successor.md)
+- [M1c: a cession waited for its own end](M1c-a-cession-waited-for-its-own-end.md)
 - [M1: a cession filled the gate's map of flows, and ended the agent](M1-a-full-map-ended-the-agent.md)
 - [M2: a share of a million buckets hung its successors](M2-many-buckets-hung-the-successors.md)
 - [M3: closed sockets filled the agent](M3-sweeps-fell-behind.md)
@@ -504,6 +507,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [Two plain uses of the proxy that unreleased fixes had broken](a-dismissed-probe-and-a-dropped-keep-alive.md)
 - [A large drain swamped the message router](a-drain-swamps-the-router.md)
 - [What a failed drain says, and when](a-failed-drain.md)
+- [A healthy peer was never idle](a-healthy-peer-was-never-idle.md)
 - [A drain's limit outlived that drain](a-limit-outlived-its-drain.md)
 - [A test moved clients to a proxy that was not yet serving](a-move-to-a-proxy-that-was-not-yet-serving.md)
 - [A worker's pause could count against a handshake](a-pause-between-two-looks.md)
