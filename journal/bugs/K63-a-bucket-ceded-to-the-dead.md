@@ -24,7 +24,7 @@ In that seed the bucket's packets were being forwarded to a dead gateway anyway,
 | Wait until no failover in the fleet is unsettled | An unrelated death would hold up a drain with a deadline. |
 | Ask the fronts | **Taken.** It checks the promise itself, whatever the path. |
 
-**Fix.** A front counts the buckets that it steers to each gateway (`steering.Tally`). Its answer to a barrier lists the gateways that are not serving and still have some.
+**Fix.** A front reads from its table which gateways it steers to (`steering.Owners`). Its answer to a barrier lists the gateways that are not serving and still have some.
 An empty gateway that is on such a list sets another barrier every 100 ms. If that lasts as long as a drain waits for fronts, the drain fails and names the front.
 
 **Cost.** A front reads its table once as it starts, and does two more map operations for each claim. A drain that is not in this case has no more round trips. A front of 6ddb613d lists nobody, so it gives the old proof.
@@ -34,3 +34,7 @@ The planted bug "a drain that does not wait for its claims" was no longer caught
 
 **What the fix broke.** CI's `TestPlantedBugsAreCaught/no-epoch-check` failed: a front with that bug now held every drain up, so no gateway lost power and no client was harmed.
 That test is of the checker, and is unchanged. The planted bug now also has the front deny that it steers to anybody.
+
+At first a front kept a count for each gateway, and `TestAStaleFrontThatIsAliveHoldsADrainUpAndIsNamed` failed in CI. A front that is paused or has lost the store takes claims from other fronts in its datapath, and the count missed those.
+It then said for good that it steered to a gateway that it had left, so no drain of that one could end. It could as well have denied one that it did steer to.
+It now reads the whole table at each barrier while some gateway is not serving. We did not time that.

@@ -163,7 +163,7 @@ func (o *operator) drain() {
 // isSteeredToInVain is what the fronts that passed a barrier said in their reports. If it is true, it has paused as the agent does.
 func (o *operator) isSteeredToInVain() bool {
 	steers := func(f *front) bool {
-		return !f.isCut() && steering.NewTally(f, uint32(len(f.table))).SteersTo(o.addr)
+		return !f.isCut() && steering.Owners(f, uint32(len(f.table)))[o.addr]
 	}
 	if o.plant.muteFronts || o.node.Status().Buckets > 0 || !slices.ContainsFunc(o.fronts, steers) {
 		return false

@@ -25,7 +25,6 @@ import (
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/routing"
-	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/daemon/memofile"
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
@@ -163,8 +162,8 @@ func (f *front) run(ctx context.Context, lag *lagMeter) (err error) {
 	defer cancel()
 	f.planner = planner.New(placement.Daemon{Addr: f.Addr, Front: true}, f.Store, layout.Buckets, f.Log)
 	f.history = newHistory(f.path)
-	tally := steering.NewTally(f.history, layout.Buckets)
-	f.table = newTable(tally, f.Delay, func(r store.Revision) { f.progress.setReached(r, tally, f.members()) }, lag)
+	steered := func() map[netip.Addr]bool { return readOwners(f.history, layout.Buckets) }
+	f.table = newTable(f.history, f.Delay, func(r store.Revision) { f.progress.setReached(r, steered, f.members()) }, lag)
 	defer f.table.close()
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, a roll goes by the datapath's incarnation
 	f.announcer = &announcer{

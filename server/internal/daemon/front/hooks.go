@@ -10,6 +10,6 @@ import (
 // These are where a binary built for tests goes wrong on purpose.
 var (
 	merge       = steering.Merge
-	steersTo    = (*steering.Tally).SteersTo
+	readOwners  = steering.Owners
 	newDetector = failover.NewDetector
 )

@@ -8,6 +8,6 @@ import "github.com/tidewater/relay/server/internal/testkit/sabotage"
 // is no gain to measure. See journal/decisions/stricter-chaos.md.
 var (
 	merge       = sabotage.Merge
-	steersTo    = sabotage.SteersTo
+	readOwners  = sabotage.Owners
 	newDetector = sabotage.NewDetector
 )

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater/relay/server/internal/control/store"
 	"github.com/tidewater/relay/server/internal/core/fleet"
-	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // progress is this front's answer to barriers.
@@ -22,11 +21,12 @@ type progress struct {
 
 func newProgress() *progress { return &progress{changed: make(chan struct{}, 1)} }
 
-// setReached takes the front's table and members as they are at r, or later.
-func (p *progress) setReached(r store.Revision, table *steering.Tally, members fleet.Members) {
+// setReached takes the owners in the front's table, and its members, as they are at r, or later.
+func (p *progress) setReached(r store.Revision, owners func() map[netip.Addr]bool, members fleet.Members) {
+	owners = sync.OnceValue(owners)
 	var steered []netip.Addr
 	for _, g := range members.Gateways {
-		if g.Mode != fleet.Serving && steersTo(table, g.Addr) {
+		if g.Mode != fleet.Serving && owners()[g.Addr] {
 			steered = append(steered, g.Addr)
 		}
 	}

@@ -122,9 +122,12 @@ func Merge(t steering.Table, h steering.Holdings) {
 	}
 }
 
-// SteersTo is what a front tells a drain. With the planted bug it denies all, or no drain would end, and no client come to harm.
-func SteersTo(t *steering.Tally, gateway netip.Addr) bool {
-	return planted != NoEpochCheck && t.SteersTo(gateway)
+// Owners is what a front tells a drain. With the planted bug it denies all, or no drain would end, and no client come to harm.
+func Owners(t steering.Table, buckets uint32) map[netip.Addr]bool {
+	if planted == NoEpochCheck {
+		return nil
+	}
+	return steering.Owners(t, buckets)
 }
 
 // NewDetector stands in for [failover.NewDetector] on a front.

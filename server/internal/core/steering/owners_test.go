@@ -17,9 +17,9 @@ func (r routes) Steer(b steering.Bucket, owner netip.Addr, e steering.Epoch) {
 	r[b] = steering.Route{Peer: owner, Epoch: e}
 }
 
-func TestATallySteersToAGatewayUntilItsLastBucketHasAHigherClaim(t *testing.T) {
+func TestATableSteersToAGatewayUntilItsLastBucketHasAHigherClaim(t *testing.T) {
 	from, to := netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2")
-	tally := steering.NewTally(routes{{Peer: from, Epoch: 4}, {Peer: from, Epoch: 4}, {}}, 3)
+	table := routes{{Peer: from, Epoch: 4}, {Peer: from, Epoch: 4}, {}}
 	for _, step := range []struct {
 		claim    steering.Claim
 		from, to bool
@@ -30,9 +30,9 @@ func TestATallySteersToAGatewayUntilItsLastBucketHasAHigherClaim(t *testing.T) {
 		{steering.Claim{Bucket: 2, Epoch: 1}, true, true},
 		{steering.Claim{Bucket: 1, Epoch: 5}, false, true},
 	} {
-		steering.Merge(tally, steering.Holdings{Owner: steering.Peer{Addr: to}, Claims: []steering.Claim{step.claim}})
-		if tally.SteersTo(from) != step.from || tally.SteersTo(to) != step.to {
-			t.Errorf("after %v it steers to the first: %t, and to the second: %t", step.claim, tally.SteersTo(from), tally.SteersTo(to))
+		steering.Merge(table, steering.Holdings{Owner: steering.Peer{Addr: to}, Claims: []steering.Claim{step.claim}})
+		if owners := steering.Owners(table, 3); owners[from] != step.from || owners[to] != step.to {
+			t.Errorf("after %v it steers to the first: %t, and to the second: %t", step.claim, owners[from], owners[to])
 		}
 	}
 }
