@@ -77,7 +77,7 @@ func TestTheClientsOfADeadGatewayAreResetAtTheVerdictThoughItsSuccessorDiedToo(t
 		_, err := c.Write([]byte{1})
 		r.Check(err)
 	}
-	waiting, err := ebpf.LoadPinnedMap(r.Pin("gw3", "gate/waiting"), nil)
+	waiting, err := ebpf.LoadPinnedMap(r.Pin("gw3", "gate/waiting_for"), nil)
 	r.Check(err)
 	defer waiting.Close()
 	r.Eventually("gw3 had a note of each", func() bool {
