@@ -344,6 +344,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [T35: a drain swamped a slow target, and then gave it up](T35-a-drain-swamped-a-slow-target.md)
 - [T36: a floor of the simulation lay at its usual count](T36-a-floor-at-its-usual-count.md)
 - [T37: a full worker's loans took the descriptor of a leg](T37-loans-filled-a-full-workers-table.md)
+- [T39: a test failed in a guest five minutes after its boot](T39-a-guest-five-minutes-after-its-boot.md)
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
 - [U3: clients wait for seconds in the roll of 500](U3-the-roll-of-500.md)
 - [U4: the audit starved its own clients](U4-the-audit-starved-itself.md)

@@ -261,6 +261,8 @@ func TestNoSynAckLeavesForATupleThatIsBeingDecided(t *testing.T) {
 func TestAnyOwnersLatecomerIsTakenUnlessItsTupleHasAConnection(t *testing.T) {
 	eachFamily(t, func(t *testing.T, flow steering.Flow) {
 		f, late, noted := awaitLatecomerOf(t, flow, func(h *host) { h.config.OwnKernel = true })
+		// The hosts do share a secret, and from five to seven minutes after a boot every listener looks at cookies, flood or no flood.
+		f.peerHost.Sysctl("net.ipv4.tcp_syncookies", "0")
 		b := layout.Bucket(flow)
 		routeAll(f.peer, steering.Route{Kind: steering.Local, Epoch: 3, Quiet: true, Peer: gateAddr})
 		routeAll(f.gate, steering.Route{Kind: steering.Forward, Epoch: 3, Peer: peerAddr, Ceded: true})
