@@ -14,4 +14,4 @@ We first read the gate for a lost refusal, and the client's timers for a long ba
 | 302 to 347 | failed with the same words | passed twice |
 
 **Fix.** The owner has cookies off, as in `TestALatecomerReachesItsSourceBetweenHostsWithKernelsOfTheirOwn`, which had met this before. No other test of the datapath gives two hosts such gates.
-No assertion or limit has changed. It passed 200 times on a busy host. Nobody else has read this change.
+No assertion or limit has changed. It passed 200 times on a busy host. A second model read the change, and found it as strict.

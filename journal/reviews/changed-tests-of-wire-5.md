@@ -57,3 +57,13 @@ A leg's dial had failed there, and its backend never got a reset, since each was
 | `TestAGuestOutlivesPatchingItsKernel` | Its guest has one thread, and it runs all eight rounds | It checks the only guests with two processors that remain |
 | `back_test.go`, `raise_test.go`, CI's summary, the suite's failures, the outgrown Prepare | More cases | Stricter |
 | The store's tests, the edge's pools, `AddMember`, the busy router, `Notef`, the count of duplicates | Signatures, and waits in a set-up | No assertion changed |
+
+## A later reading
+
+Another model read the changes that came after this review, and those that this review made. It ran nothing.
+
+| test | verdict |
+|---|---|
+| The latecomer's test of [T39](../bugs/T39-a-guest-five-minutes-after-its-boot.md), the renamed pin in `verdict_test.go`, and `owners_test.go` | As strict |
+| `times.txt` | It also sets when a test is taken to have hung. That rose by ten minutes at most, and no assertion changed |
+| `TestTinyMaps` | Stricter overall, and narrower in two ways that are not mended yet. A run that comes to rest stops 50 s and a grace period after the healing, where it went on for up to five minutes. And it no longer waits for buckets to be taken back before its clients close. It should keep both waits, and waive only their timeouts |
