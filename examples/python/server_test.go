@@ -105,6 +105,8 @@ func TestRepliesThatTheClientHasNotTakenFollow(t *testing.T) {
 	f := relaytest.New(t)
 	a, b := start(t, f), start(t, f)
 	c := newClient(t, f.Dial(a))
+	// Left alone, the kernel may grow this buffer until it holds all the last replies and the FIN, and then nothing is left to move.
+	check(t, c.conn.SetReadBuffer(256<<10))
 	const lines = 20_000 // more than the sockets can hold
 	line := strings.Repeat("x", 1000)
 	go func() {
