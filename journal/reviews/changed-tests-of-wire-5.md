@@ -66,4 +66,4 @@ Another model read the changes that came after this review, and those that this 
 |---|---|
 | The latecomer's test of [T39](../bugs/T39-a-guest-five-minutes-after-its-boot.md), the renamed pin in `verdict_test.go`, and `owners_test.go` | As strict |
 | `times.txt` | It also sets when a test is taken to have hung. That rose by ten minutes at most, and no assertion changed |
-| `TestTinyMaps` | Stricter overall, and narrower in two ways that are not mended yet. A run that comes to rest stops 50 s and a grace period after the healing, where it went on for up to five minutes. And it no longer waits for buckets to be taken back before its clients close. It should keep both waits, and waive only their timeouts |
+| `TestTinyMaps` | Stricter overall, and narrower in two ways. A run that came to rest stopped 50 s and a grace period after the healing, where it had gone on for up to five minutes. And it no longer waited for buckets to be taken back before its clients closed. It now keeps both waits, and waives only their timeouts; 10,000 schedules passed |

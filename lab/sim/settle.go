@@ -29,18 +29,20 @@ func (w *world) settle() {
 	if w.closing {
 		unrest, timeout = cmp.Or(unrest, w.unfinished(), w.leftovers()), forgetTimeout
 	}
-	if w.tight && w.now > w.healedAt+restTimeout+w.grace { // one bucket's flows may not fit, but the clients must still finish
+	late := w.now > w.healedAt+timeout
+	waived := late && w.tight // one bucket's flows may not fit, but the clients must still finish
+	if waived {
 		unrest = ""
 		if w.closing {
 			unrest = w.unfinished()
 		}
 	}
 	switch {
-	case unrest != "" && w.now > w.healedAt+timeout:
+	case unrest != "" && late:
 		w.fail(Settles, "%s", unrest)
 	case unrest != "":
-	case !w.closing && w.still && !w.tight && !w.isAsDealt():
-		if w.now > w.healedAt+timeout {
+	case !w.closing && w.still && !waived && !w.isAsDealt():
+		if late {
 			w.fail(TakesBack, "the store has %v", w.store.holdings)
 		}
 	case !w.closing:
