@@ -33,15 +33,27 @@ func runServer(t *testing.T, options *server.Options) *server.Server {
 	own, err := server.NewServer(options.Clone())
 	check(t, err)
 	own.Start()
-	if t.Cleanup(func() { own.Shutdown(); own.WaitForShutdown() }); !own.ReadyForConnections(time.Minute) {
+	if t.Cleanup(func() { stopServer(own) }); !own.ReadyForConnections(time.Minute) {
 		t.Fatal("NATS has not started")
 	}
 	return own
 }
 
+// stopServer first lets NATS finish the probes that a check does not wait for. A server that
+// is milliseconds old may have yet to start a goroutine, which would panic on one in the shutdown.
+func stopServer(s *server.Server) {
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		if info, err := s.Jsz(nil); err != nil || info.API.Inflight == 0 {
+			break
+		}
+	}
+	s.Shutdown()
+	s.WaitForShutdown()
+}
+
 func runStock(t *testing.T, options *server.Options) (url string, stop func()) {
 	own := runServer(t, options)
-	return own.ClientURL(), func() { own.Shutdown(); own.WaitForShutdown() }
+	return own.ClientURL(), func() { stopServer(own) }
 }
 
 func create(t *testing.T, url string, options ...nats.Option) error {
