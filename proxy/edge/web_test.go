@@ -290,7 +290,7 @@ func TestMovesDoNotRestartTheTimeForAHead(t *testing.T) {
 	s.say(client, "GET / HTTP/1.1|")
 	var answer atomic.Pointer[[]byte]
 	go func() { answer.Store(new(first(io.ReadAll(client)))) }()
-	for answer.Load() == nil {
+	for ; answer.Load() == nil; time.Sleep(10 * time.Millisecond) { // its time stands still in transit
 		s.move()
 	}
 	if got := *answer.Load(); !bytes.HasPrefix(got, []byte("HTTP/1.1 408 ")) || time.Since(began) < time.Second {
