@@ -62,7 +62,7 @@ func (op *Operation) move(ctx context.Context) error {
 // settle waits until the targets have stored their claims, so that any command may follow,
 // and until its connections have followed their buckets. It fails if they stop doing so.
 func (op *Operation) settle(ctx context.Context) error {
-	moved, lastMoved := -1, time.Time{}
+	moved, lastMoved, allAcknowledged := -1, time.Time{}, time.Time{}
 	for ; ; sleep(ctx, 2*time.Millisecond) {
 		s := op.gateway.State()
 		left := op.countLeftBehind(s)
@@ -73,13 +73,16 @@ func (op *Operation) settle(ctx context.Context) error {
 		if s.Buckets = 0; s.Moved > moved { // the rest of the buckets are to stay
 			moved, lastMoved = s.Moved, time.Now()
 		}
+		if s.Unacknowledged == 0 { // each new offer of a straggler is unacknowledged for a moment
+			allAcknowledged = time.Now()
+		}
 		switch waited := time.Since(lastMoved); {
 		case s.Unacknowledged == 0 && (s.Stragglers == 0 || waited > stragglerGrace && (left == 0 || op.automatic)):
 			return op.confirmArrivals(ctx)
 		case (waited > stallTimeout || ctx.Err() != nil) && s.Unacknowledged == 0:
 			return fmt.Errorf("%w: %w; those connections still work, and follow their buckets when they can",
 				cmp.Or(context.Cause(ctx), errStalled), explain(s, nil))
-		case waited > stallTimeout || ctx.Err() != nil:
+		case waited > stallTimeout && time.Since(allAcknowledged) > stragglerGrace || ctx.Err() != nil:
 			return errors.Join(context.Cause(ctx), fmt.Errorf("%d handoffs are committed, but their targets have not acknowledged them; %w", s.Unacknowledged, waitingForPeers(s)))
 		case waited > noticeable:
 			op.waitFor(obstacles(s, nil)...)

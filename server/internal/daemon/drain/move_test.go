@@ -3,6 +3,7 @@ package drain
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,33 @@ func TestAMoveFailsForTheConnectionsThatItLeavesBehind(t *testing.T) {
 			waited := time.Since(begun) >= stallTimeout
 			if got := c.op.Progress().Remaining; !errors.Is(err, c.err) || got != c.remaining || waited != (err != nil) {
 				t.Errorf("%s: after %v, %d remain: %v", name, time.Since(begun), got, err)
+			}
+		})
+	}
+}
+
+// A retryingGateway offers its stragglers again just as the move gives up. Its target takes lag to acknowledge that.
+type retryingGateway struct {
+	stuckGateway
+	begun time.Time
+	lag   time.Duration
+}
+
+func (g retryingGateway) State() State {
+	s := g.stuckGateway.State()
+	if since := time.Since(g.begun) - stallTimeout; since >= 0 && since < g.lag {
+		s.Unacknowledged = 1
+	}
+	return s
+}
+
+func TestAMoveThatStallsBlamesOnlyATargetThatIsLate(t *testing.T) {
+	for lag, want := range map[time.Duration]string{100 * time.Millisecond: "follow their buckets", time.Hour: "have not acknowledged"} {
+		synctest.Test(t, func(t *testing.T) {
+			op := &Operation{gateway: retryingGateway{begun: time.Now(), lag: lag}, sent: []steering.Bucket{1}, count: 100}
+			op.logStart(slog.New(slog.DiscardHandler))
+			if err := op.settle(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("with a target that takes %v, it says: %v", lag, err)
 			}
 		})
 	}
