@@ -2,6 +2,8 @@ package handoff
 
 import (
 	"net/netip"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -80,9 +82,13 @@ func (g *benchGateway) perform(now time.Duration, action Action) {
 	case Release:
 		hear(Settled{a.Handoff})
 	case Publish:
-		if g.published.Version = g.publishing.version; g.storedAt == 0 {
+		if _, g.published.Version = g.Holdings(); g.storedAt == 0 {
 			g.storedAt = now + 20*time.Millisecond
 		}
+	case Ask:
+		audit := &Audit{Source: g.self.Addr, Questions: a.Questions}
+		g.peer.Step(now, audit)
+		hear(Stated{Target: a.Target, Statement: audit.Statement})
 	case Decided:
 		g.moved += a.Moved
 	}
@@ -92,6 +98,7 @@ func (g *benchGateway) perform(now time.Duration, action Action) {
 func BenchmarkDrain(b *testing.B) {
 	const conns, buckets, handoffsInATick = 1_000_000, 1 << 15, 6
 	layout := steering.Layout{VIPs: []netip.Addr{vip.Addr()}, Buckets: buckets}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // the two sides share a heap here, so collection is timed apart
 	for b.Loop() {
 		source, target := newBenchGateway(here, layout, 1<<32), newBenchGateway(there, layout, 2<<32)
 		source.peer, target.peer = target, source
@@ -101,10 +108,17 @@ func BenchmarkDrain(b *testing.B) {
 			claims.Claims, moves.Moves = append(claims.Claims, steering.Claim{Bucket: id, Epoch: 1}), append(moves.Moves, Move{id, there})
 		}
 		source.Step(0, claims)
+		empty, _ := collect()
 		for i := range conns {
 			f := steering.NewFlow(netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, 0, byte(i >> 15)}), uint16(1024+i&0x7fff)), vip)
 			source.Step(0, Opened{Worker: WorkerID(layout.Bucket(f)%benchWorkers + 1), Socket: SocketID(i + 1), Flow: f})
 		}
+		full, marking := collect()
+		b.ReportMetric(float64(full.HeapAlloc-empty.HeapAlloc)/conns, "B/entry")
+		b.ReportMetric(float64(marking.Milliseconds()), "ms/collection")
+		begun := time.Now()
+		source.Inventory(nil, nil)
+		b.ReportMetric(float64(time.Since(begun).Milliseconds()), "ms/inventory")
 		source.Step(0, moves)
 		source.Step(0, Published{source.publishing.version})
 
@@ -121,7 +135,17 @@ func BenchmarkDrain(b *testing.B) {
 		if source.moved != conns {
 			b.Fatalf("it moved %d", source.moved)
 		}
+		after, _ := collect()
+		b.ReportMetric(float64(after.TotalAlloc-full.TotalAlloc)/conns, "B/move")
 		b.ReportMetric(float64(source.spent.Microseconds())/conns, "µs/source")
 		b.ReportMetric(float64(target.spent.Microseconds())/conns, "µs/target")
 	}
+}
+
+func collect() (m runtime.MemStats, took time.Duration) {
+	begun := time.Now()
+	runtime.GC()
+	took = time.Since(begun)
+	runtime.ReadMemStats(&m)
+	return m, took
 }
