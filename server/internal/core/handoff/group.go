@@ -12,10 +12,10 @@ import (
 // bucket and one worker. Every served entry is in a group, and a loan is always of a whole one.
 type group struct {
 	members
-	service netip.AddrPort // its client's
+	first   [1]*entry      // room for those, until it has a leg
 	dials   int            // that are under way
-	queued  []*queuedDial  // that wait for room
-	line    line
+	waits   *waits         // nil until a dial has had to
+	service netip.AddrPort // its client's
 }
 
 // members are in their worker's order. The slice is never written to, so a loan can keep it.
@@ -112,9 +112,14 @@ func (c Conn) Flows() []steering.Flow { return append([]steering.Flow{c.Flow}, c
 
 // serve gives w the group that o reports. It is the only way to make one.
 func (l *ledger) serve(ms members, w *worker, o Opened) {
-	g := &group{service: o.service()}
-	for i, s := range o.sockets() {
-		l.join(g, ms[i], w, s.Socket)
+	g := &ms[0].founded
+	if ms[0].group != nil { // that may be in use still, by legs or dials
+		g = new(group)
+	}
+	g.service = o.service()
+	l.join(g, ms[0], w, o.Socket)
+	for i, leg := range o.Legs {
+		l.join(g, ms[1+i], w, leg.Socket)
 	}
 }
 
@@ -123,7 +128,9 @@ func (l *ledger) join(g *group, e *entry, w *worker, socket SocketID) {
 	e.group, e.socket, e.worker, e.since, e.closing = g, socket, w, l.now, false
 	l.sockets[socket] = e
 	w.count(len(g.members), len(g.members)+1)
-	if g.members = append(slices.Clip(g.members), e); len(g.members) > 1 {
+	if g.first[0] == nil {
+		g.first[0], g.members = e, g.first[:]
+	} else if g.members = append(slices.Clip(g.members), e); len(g.members) > 1 {
 		l.legs++
 	}
 }

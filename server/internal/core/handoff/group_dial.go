@@ -92,8 +92,8 @@ func (n *Node) checkDial(e *entry, d Dial) reason.Reason {
 	case n.egress == nil || e == nil || e.worker.id != d.Worker:
 		return reason.NoAddress.Because("no egress address is steered with this connection")
 	case e.lent || !e.bucket.owned():
-		return e.group.line.wait(n.now, n.isRefused(e), "the connection is moving")
-	case len(e.group.members)+e.group.dials+len(e.group.queued) > MaxLegs:
+		return e.group.waiting().line.wait(n.now, n.isRefused(e), "the connection is moving")
+	case len(e.group.members)+e.group.dials+len(e.group.queued()) > MaxLegs:
 		return reason.NoAddress.Becausef("a client may have only %d connections to backends", MaxLegs)
 	}
 	return reason.Reason{}
@@ -147,7 +147,7 @@ func (n *Node) takeTuple(client *entry, backend netip.AddrPort) (*entry, reason.
 		if allOpen {
 			return nil, full
 		}
-		return nil, client.group.line.wait(n.now, true, full.Text) // for a dial to fail, or a TIME_WAIT to age
+		return nil, client.group.waiting().line.wait(n.now, true, full.Text) // for a dial to fail, or a TIME_WAIT to age
 	}
 	if old := b.entry(best); old != nil {
 		n.do(Destroy{[]steering.Flow{best}})

@@ -26,6 +26,26 @@ type queuedDial struct {
 	until time.Duration
 }
 
+// waits are those of one group's dials. Most groups never have any.
+type waits struct {
+	dials []*queuedDial // for room
+	line  line
+}
+
+func (g *group) waiting() *waits {
+	if g.waits == nil {
+		g.waits = &waits{}
+	}
+	return g.waits
+}
+
+func (g *group) queued() []*queuedDial {
+	if g.waits == nil {
+		return nil
+	}
+	return g.waits.dials
+}
+
 func (qs *dialQueues) count(backend netip.AddrPort, more int) {
 	if qs.connecting == nil {
 		qs.connecting = map[netip.AddrPort]int{}
@@ -49,11 +69,11 @@ func (n *Node) queueDial(d dial, g *group) {
 		n.dialQueues.queues = append(n.dialQueues.queues, q)
 	}
 	queued := &queuedDial{d, g, n.now + ConnectTimeout}
-	q.dials, g.queued = append(q.dials, queued), append(g.queued, queued)
+	q.dials, g.waiting().dials = append(q.dials, queued), append(g.queued(), queued)
 }
 
 func (d *queuedDial) leave() dial {
-	d.group.queued = remove(d.group.queued, d)
+	d.group.waits.dials = remove(d.group.queued(), d)
 	d.group = nil
 	return d.dial
 }
@@ -85,7 +105,7 @@ func (n *Node) advanceDial(d *queuedDial) (over bool) {
 
 // withdrawDials is for a group that is about to be asked for. Its worker then gives those up, and would be sent legs that nobody wants.
 func (n *Node) withdrawDials(g *group) {
-	for len(g.queued) > 0 {
-		n.do(Dialed{Dial: g.queued[0].leave().Dial, Refused: reason.Moving.Because("the connection is moving")})
+	for len(g.queued()) > 0 {
+		n.do(Dialed{Dial: g.queued()[0].leave().Dial, Refused: reason.Moving.Because("the connection is moving")})
 	}
 }
