@@ -41,6 +41,10 @@ type record struct {
 
 func (a *account) expect(now time.Duration, r *record) {
 	r.at, r.askAt, a.usedAt, a.records = now, now+ReceiptTimeout/4, now, append(a.records, r)
+	if a.byID == nil {
+		a.byID = map[ID]*record{}
+	}
+	a.byID[r.id] = r
 }
 
 // expectReceipt returns the workers that will be told what came of the commit.
@@ -76,7 +80,7 @@ func (n *Node) recordOf(target netip.Addr, id ID) (*account, *record) {
 		if a.target != target {
 			continue
 		}
-		if r := findLatest(a.records, func(r *record) bool { return r.id == id && !r.over }); r != nil {
+		if r := a.byID[id]; r != nil && !r.over {
 			return a, r
 		}
 	}
@@ -278,6 +282,7 @@ func (n *Node) closeRecords(a *account) {
 		}
 		if r.over {
 			a.usedAt = n.now
+			delete(a.byID, r.id)
 		}
 		return r.over
 	})

@@ -103,17 +103,18 @@ func (a *Audit) apply(n *Node) {
 }
 
 func (n *Node) findOut(a *Audit, q Question) Finding {
+	if d := n.delivered.byID[q.ID]; d != nil {
+		return n.disclose(d)
+	}
 	if t := n.target(q.ID); t != nil && t.state < active {
 		return Finding{ID: q.ID, Known: true}
 	}
-	d := n.delivered.byID[q.ID]
-	if d == nil && len(q.Flows) > 0 {
-		d = n.recollect(a, q)
+	if len(q.Flows) > 0 {
+		if d := n.recollect(a, q); d != nil {
+			return n.disclose(d)
+		}
 	}
-	if d == nil {
-		return Finding{ID: q.ID}
-	}
-	return n.disclose(d)
+	return Finding{ID: q.ID}
 }
 
 func (n *Node) disclose(d *delivery) Finding {

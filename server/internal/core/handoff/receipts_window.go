@@ -56,6 +56,7 @@ type account struct {
 	closed   bool       // it is an earlier operation's
 	forgiven bool       // and an operator has tried again since
 	records  []*record
+	byID     map[ID]*record // a fast drain has thousands on trial, and asks about them all at once
 	usedAt   time.Duration
 	askAt    time.Duration
 
