@@ -1,6 +1,9 @@
 package handoff
 
-import "github.com/tidewater/relay/server/internal/core/steering"
+import (
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
+)
 
 // A tally counts a bucket's entries. A flood leaves far too many to go through whenever somebody asks.
 type tally struct {
@@ -8,11 +11,15 @@ type tally struct {
 	unfinished int // of those, the handshakes
 	over       int // and those that are gone
 	held       int // by a handoff, one by one
+	stayed     int // served, and did not move at their last try
 }
 
 func (t *tally) count(e *entry, by int) {
 	if e.route.Kind == steering.InHandoff {
 		t.held += by
+	}
+	if e.state == served && e.stays.Given() {
+		t.stayed += by
 	}
 	if !e.pinned() {
 		return
@@ -31,6 +38,12 @@ func (t tally) onlyOfAFlood() bool { return t.pinned+t.held == t.unfinished+t.ov
 func (e *entry) setUnforwarded(is bool) {
 	e.bucket.tally.count(e, -1)
 	e.unforwarded = is
+	e.bucket.tally.count(e, +1)
+}
+
+func (e *entry) setStays(why reason.Reason) {
+	e.bucket.tally.count(e, -1)
+	e.stays = why
 	e.bucket.tally.count(e, +1)
 }
 

@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -54,10 +55,13 @@ func (n *Node) keepsDeclining(e *entry) bool {
 
 var sharesTuple = reason.Closed.Because("an earlier connection from its address and port has ended, and its application has yet to close that")
 
-// Inventory goes through every connection. It is told which ones the workers and the kernel would keep from moving.
+// Inventory is told which connections the workers and the kernel would keep from moving.
 func (n *Node) Inventory(byWorkers map[SocketID]reason.Reason, byKernel map[steering.Flow]reason.Reason) Inventory {
 	inv := Inventory{map[uint16]int{}, map[steering.Flow]Obstacle{}}
-	for _, e := range n.sockets {
+	for _, w := range n.workers {
+		inv.ByPort[w.port] += w.taken
+	}
+	for _, e := range entriesOf(n.mayHaveObstacles(byWorkers, byKernel)) {
 		if !e.isFirst() {
 			continue
 		}
@@ -67,13 +71,12 @@ func (n *Node) Inventory(byWorkers map[SocketID]reason.Reason, byKernel map[stee
 		}
 		if why.Given() {
 			inv.Obstacles[e.flow] = Obstacle{Why: why}
-			continue
-		}
-		inv.ByPort[e.service().Port()] += e.worker.roomTaken(len(e.group.members))
-		if e.stays.Given() {
+			inv.ByPort[e.worker.port] -= e.worker.roomTaken(len(e.group.members))
+		} else if e.stays.Given() {
 			inv.Obstacles[e.flow] = Obstacle{e.stays, true, n.keepsDeclining(e)}
 		}
 	}
+	maps.DeleteFunc(inv.ByPort, func(_ uint16, room int) bool { return room == 0 })
 	for _, o := range n.unplaced {
 		switch {
 		case inv.Obstacles[o.Flow].MayHaveEnded(): // this one waits for that one's place
@@ -87,6 +90,23 @@ func (n *Node) Inventory(byWorkers map[SocketID]reason.Reason, byKernel map[stee
 		inv.Obstacles[f] = Obstacle{Why: Unattended}
 	}
 	return inv
+}
+
+// mayHaveObstacles spares a drain a look at every connection. A million take half a second, for which some would stay frozen.
+func (n *Node) mayHaveObstacles(byWorkers map[SocketID]reason.Reason, byKernel map[steering.Flow]reason.Reason) []*bucket {
+	if slices.ContainsFunc(n.workers, func(w *worker) bool { return w.conns > 0 && !w.yields() }) {
+		return n.met.inOrder()
+	}
+	named := map[steering.Bucket]bool{}
+	for socket := range byWorkers {
+		if e := n.sockets[socket]; e != nil {
+			named[e.bucket.id] = true
+		}
+	}
+	for f := range byKernel {
+		named[n.layout.Bucket(f)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(n.met.inOrder()), func(b *bucket) bool { return b.tally.stayed == 0 && !named[b.id] })
 }
 
 // Unattended returns the sockets that no worker answers for, and that a drain would wait for.

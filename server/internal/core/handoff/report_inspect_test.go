@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
+	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestAConnectionThatWasJustClosedIsNoBlockerInADryRun(t *testing.T) {
@@ -72,5 +74,31 @@ func TestAConnectionThatIsReportedAfterItsBucketHasLeftFollowsIt(t *testing.T) {
 	n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
 	if n.Step(time.Second, Tick{}); len(n.sources) == 0 {
 		bug.Errorf("no follow-up offers it, so a drain waits for its application")
+	}
+}
+
+func TestAnInventoryFindsEachKindOfObstacleWithoutLookingEverywhere(t *testing.T) {
+	why := reason.Application.Because("it is busy")
+	for name, c := range map[string]struct {
+		arrange   func(*Node)
+		byWorkers map[SocketID]reason.Reason
+		byKernel  map[steering.Flow]reason.Reason
+		movable   int
+	}{
+		"its worker keeps it":     {arrange: func(*Node) {}, byWorkers: map[SocketID]reason.Reason{1: why}},
+		"the kernel would refuse": {arrange: func(*Node) {}, byKernel: map[steering.Flow]reason.Reason{theFlow: why}},
+		"it stayed last time":     {arrange: func(n *Node) { n.sockets[1].setStays(why) }, movable: 1},
+		"its worker never yields": {arrange: func(n *Node) { n.worker(1).stationary = true }},
+	} {
+		n, _ := owner()
+		n.Step(0, Opened{Worker: 1, Socket: 1, Flow: theFlow})
+		if looked := n.mayHaveObstacles(nil, nil); len(looked) > 0 {
+			t.Fatalf("with nothing in the way, it looks at %d buckets", len(looked))
+		}
+		c.arrange(n)
+		inv := n.Inventory(c.byWorkers, c.byKernel)
+		if !inv.Obstacles[theFlow].Why.Given() || len(inv.ByPort) != c.movable || inv.ByPort[vip.Port()] != c.movable {
+			t.Errorf("%s: %+v", name, inv)
+		}
 	}
 }

@@ -28,7 +28,7 @@ func (*stragglers) refused(s *source, r Refuse) {
 	if why := r.Reason; why.Code == reason.NoWorker || why.Code == reason.NotOptedIn || why.Code == reason.Overload {
 		s.noteRefusal(true)
 		for _, e := range s.candidates() {
-			e.stays = refusedByTarget(why)
+			e.setStays(refusedByTarget(why))
 		}
 	}
 	s.redirect(s.parts[0], r)

@@ -37,7 +37,7 @@ func (s *source) noteRejected(refused []Refusal) {
 	}
 	for _, l := range s.loans {
 		if r := why[l.entry.flow]; r.Given() && r.Code != reason.Timeout {
-			l.entry.stays = reason.ConnectionsRefused.Because(refusedByTarget(r).Text) // another code could change how it is lent
+			l.entry.setStays(reason.ConnectionsRefused.Because(refusedByTarget(r).Text)) // another code could change how it is lent
 		}
 	}
 }
