@@ -98,6 +98,9 @@ func (n *Node) hasRoomToAdmit(o Offer) bool {
 
 // hasRoomToInstall counts the connections too, since one that is refused becomes a straggler.
 func (t *target) hasRoomToInstall(p Prepare) bool {
+	if t.hasRoom(p.sockets()+len(p.Stragglers), forStragglers) { // as nearly always, so no flow need be looked up
+		return true
+	}
 	routes := 0
 	for _, c := range p.Conns {
 		routes += t.routesFor(c.Flows()...)

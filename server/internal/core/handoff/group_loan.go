@@ -70,8 +70,25 @@ func (ls loans) groups() []Group {
 	return groups
 }
 
-func (ls loans) unanswered(a Answered) *loan {
-	return find(ls, func(l *loan) bool { return l.Loan == a.Loan && !l.answered })
+// A cursor is where a search of some loans last ended. They are nearly always looked for in their order.
+type cursor int
+
+// find goes once round ls, in which at most one may match.
+func (c *cursor) find(ls loans, match func(*loan) bool) *loan {
+	for range ls {
+		if int(*c) >= len(ls) {
+			*c = 0
+		}
+		if l := ls[*c]; match(l) {
+			return l
+		}
+		*c++
+	}
+	return nil
+}
+
+func (c *cursor) unanswered(ls loans, a Answered) *loan {
+	return c.find(ls, func(l *loan) bool { return l.Loan == a.Loan && !l.answered })
 }
 
 func (ls loans) allAnswered() bool {

@@ -112,6 +112,9 @@ func (buckets) expect(t *target, p Prepare) {
 			t.sendAway(e, s.Holder)
 		}
 	}
+	if !slices.ContainsFunc(t.parts, func(b *bucket) bool { return len(b.entries) > 0 }) {
+		return
+	}
 	for _, c := range p.Conns {
 		if e := t.bucketOf(c.Flow).entry(c.Flow); e != nil {
 			t.routeFlow(e, steering.Route{}) // a leftover from an earlier use of the tuple
