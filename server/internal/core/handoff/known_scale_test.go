@@ -1,28 +1,12 @@
 package handoff
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 )
-
-// The target writes them to its gate while the bucket's clients are frozen.
-func TestConnectionsThatHaveEndedAddToABucketsWeight(t *testing.T) {
-	bug := testkit.KnownBug(t, "M4")
-	n, b := owner()
-	empty := n.Loads()
-	for i := 1; len(b.entries) < 500; i++ {
-		if n.layout.Bucket(nthFlow(i)) == b.id {
-			n.end(b.add(nthFlow(i)))
-		}
-	}
-	if slices.Equal(n.Loads(), empty) {
-		bug.Errorf("with 500 of them its load is still %+v", empty)
-	}
-}
 
 func TestGivingBackGoesOnWhileItMakesProgress(t *testing.T) {
 	bug := testkit.KnownBug(t, "M5")

@@ -17,10 +17,16 @@ func (l *ledger) noteLingering(f steering.Flow) {
 		return
 	}
 	b := l.bucketOf(f)
-	for len(b.closed) > 0 && b.closed[0].Until <= l.now {
-		b.closed = b.closed[1:]
+	b.closed = append(l.stillLingering(b), steering.Ended{Flow: f, Until: l.now + left})
+}
+
+// stillLingering leaves out the oldest that are over. They come in about the order that they end.
+func (l *ledger) stillLingering(b *bucket) []steering.Ended {
+	closed := b.closed
+	for len(closed) > 0 && closed[0].Until <= l.now {
+		closed = closed[1:]
 	}
-	b.closed = append(b.closed, steering.Ended{Flow: f, Until: l.now + left})
+	return closed
 }
 
 func (l *ledger) lingeringIn(b *bucket) (all []Ended) {

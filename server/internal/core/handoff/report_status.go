@@ -118,21 +118,25 @@ func (n *Node) HasConnections(port uint16) bool {
 func (n *Node) Loads() []steering.Load {
 	var loads []steering.Load
 	for _, b := range n.met.inOrder() {
-		if !b.free() {
-			continue
+		if b.free() {
+			loads = append(loads, n.load(b))
 		}
-		loads = append(loads, steering.Load{Bucket: b.id, Conns: b.movers(), Strays: b.strays(), Worker: uint64(b.firstWorker())})
 	}
 	return loads
 }
 
-func (b *bucket) strays() (count int) {
+// load counts all that a handoff of b would carry.
+func (n *Node) load(b *bucket) steering.Load {
+	l := steering.Load{Bucket: b.id, Conns: b.movers(), Worker: uint64(b.firstWorker()), Ended: len(b.ended) + len(n.stillLingering(b))}
 	for _, e := range b.entries {
-		if e.state == handshaking || e.state == away {
-			count++
+		switch e.state {
+		case handshaking, away:
+			l.Strays++
+		case ended:
+			l.Ended++
 		}
 	}
-	return count
+	return l
 }
 
 // firstWorker returns the lowest ID among b's workers, or zero. Usually there is one for each port.

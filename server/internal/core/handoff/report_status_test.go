@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 func TestAStragglerCountsUntilItsFollowUpCommits(t *testing.T) {
@@ -42,5 +43,29 @@ func TestAnOwnerThatOnlyMissesDeadlinesHasNotRefusedOutright(t *testing.T) {
 		if u := n.Unwelcome()[there.Addr]; len(u.Loads) != 1 || u.Outright != want {
 			t.Errorf("after refusals for %v: %+v", code, u)
 		}
+	}
+}
+
+// The target writes each to its gate while the bucket's clients are frozen.
+func TestABucketsLoadCountsEveryEndedConnectionThatItsHandoffCarries(t *testing.T) {
+	n, b := owner()
+	n.lingers = func(steering.Flow) time.Duration { return time.Second }
+	for i, count := 1, 0; count < 300; i++ {
+		f := nthFlow(i)
+		if n.layout.Bucket(f) != b.id {
+			continue
+		}
+		switch count++; count % 3 {
+		case 0:
+			n.end(b.add(f))
+		case 1:
+			n.keepEnded(Ended{Flow: f, For: time.Minute})
+		case 2:
+			n.noteLingering(f)
+		}
+	}
+	p := (&source{Node: n, scope: buckets{}, parts: []*bucket{b}}).prepare()
+	if load := n.Loads()[0]; load.Ended != 300 || len(p.Ended)+len(p.Earlier) != 300 {
+		t.Errorf("its load is %+v, and it carries %d", load, len(p.Ended)+len(p.Earlier))
 	}
 }

@@ -21,12 +21,12 @@ type Target struct {
 // Take counts b as t's.
 func (t *Target) Take(b Batch) {
 	n := max(t.Sharers, 1)
-	t.Conns, t.Buckets, t.Room = t.Conns+n*b.Conns, t.Buckets+n*len(b.Buckets), max(t.Room-n*b.Weight(), 0)
+	t.Conns, t.Buckets, t.Room = t.Conns+n*b.Conns, t.Buckets+n*len(b.Buckets), max(t.Room-n*b.room(), 0)
 }
 
 // suits reports whether b had better go to t than to other: to one with room for it, and then to the lighter.
 func (t Target) suits(b Batch, other Target) bool {
-	if room, others := min(t.Room, b.Weight()), min(other.Room, b.Weight()); room != others {
+	if room, others := min(t.Room, b.room()), min(other.Room, b.room()); room != others {
 		return room > others
 	}
 	return t.Conns+t.Buckets < other.Conns+other.Buckets
@@ -38,15 +38,20 @@ type Batch struct {
 	Buckets []steering.Bucket
 	Conns   int
 	Strays  int
+	Ended   int
 	Worker  uint64 // of its first load
 }
 
-// Weight is the work of moving a batch. An empty bucket counts too, because
-// it will fill. So do a flood's handshakes, or their routes would not be written in time.
-func (b Batch) Weight() int { return b.Conns + len(b.Buckets) + b.Strays/straysPerConn }
+// Weight is the work of moving a batch, as in [steering.Load.Weight].
+func (b Batch) Weight() int {
+	return b.Conns + len(b.Buckets) + (b.Strays+b.Ended)/steering.WritesPerConn
+}
 
-// straysPerConn is about how many routes can be written while one connection is moved.
-const straysPerConn = 8
+// room is what a batch may come to take of its target's workers, which is nothing for what has ended.
+func (b Batch) room() int {
+	b.Ended = 0
+	return b.Weight()
+}
 
 // Spread packs loads into batches of about the given weight, and gives each to
 // the lightest target that has room. It keeps each worker's loads together,
@@ -56,13 +61,14 @@ func Spread(loads []steering.Load, targets []Target, weight int) []Batch {
 	slices.SortStableFunc(loads, func(a, b steering.Load) int { return cmp.Compare(a.Worker, b.Worker) })
 	var batches []Batch
 	for _, l := range loads {
-		if len(batches) == 0 || batches[len(batches)-1].Weight()+l.Conns >= weight {
+		if len(batches) == 0 || batches[len(batches)-1].Weight()+l.Weight() > weight {
 			batches = append(batches, Batch{Worker: l.Worker})
 		}
 		b := &batches[len(batches)-1]
 		b.Buckets = append(b.Buckets, l.Bucket)
 		b.Conns += l.Conns
 		b.Strays += l.Strays
+		b.Ended += l.Ended
 	}
 
 	targets = slices.Clone(targets)
@@ -85,7 +91,7 @@ func Fullest(loads []steering.Load) []steering.Load {
 	if len(full) == 0 {
 		return loads
 	}
-	overhead := func(l steering.Load) int { return straysPerConn + l.Strays }
+	overhead := func(l steering.Load) int { return steering.WritesPerConn + l.Strays + l.Ended }
 	slices.SortStableFunc(full, func(a, b steering.Load) int { return cmp.Compare(b.Conns*overhead(a), a.Conns*overhead(b)) })
 	return full
 }

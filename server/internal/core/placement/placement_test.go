@@ -92,3 +92,11 @@ func TestABatchHasOneWorkersBuckets(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestEndedConnectionsTakeNoRoomInATargetsWorkers(t *testing.T) {
+	target := placement.Target{}
+	target.Room = 100
+	if target.Take(placement.Batch{Conns: 10, Ended: 4000}); target.Room != 90 {
+		t.Errorf("it has room for %d", target.Room)
+	}
+}

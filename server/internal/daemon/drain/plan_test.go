@@ -38,3 +38,15 @@ func TestAFloodMakesHandoffsSmaller(t *testing.T) {
 		t.Errorf("one handoff has %d routes to write", routes)
 	}
 }
+
+func TestEndedConnectionsMakeHandoffsSmaller(t *testing.T) {
+	const each = 100
+	loads := make([]steering.Load, 1000)
+	for i := range loads {
+		loads[i] = steering.Load{Bucket: steering.Bucket(i), Ended: each}
+	}
+	joined, _ := newPlan(placement.Spread(loads, []placement.Target{{}}, grain)).next(anyShare).join(pace.Batch, math.MaxInt)
+	if ended := len(joined.Buckets) * each; ended > pace.Batch*steering.WritesPerConn {
+		t.Errorf("one handoff carries %d", ended)
+	}
+}
