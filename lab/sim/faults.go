@@ -114,7 +114,11 @@ func (w *world) heal() {
 			h.startWorker()
 		}
 	}
-	for _, m := range w.machines[w.dice.IntN(2):] {
+	first := w.dice.IntN(2)
+	if w.Seed&survivorSeeds != 0 {
+		first = 0 // or none might be left
+	}
+	for _, m := range w.machines[first:] {
 		m.boot()
 	}
 	w.after(20*ms, w.settle)

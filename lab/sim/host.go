@@ -15,6 +15,7 @@ type machine struct {
 	addr         netip.Addr
 	current      *host // nil while it is off
 	boots        uint64
+	scrapped     bool          // it never boots again
 	agentUntil   time.Duration // no agent starts before
 	presentUntil time.Duration // the store counts its agent as in touch
 	sighted      sighting
@@ -49,7 +50,7 @@ func (w *world) addMachine(n int) {
 func (w *world) machineAt(addr netip.Addr) *machine { return w.machines[addr.As4()[3]-1] }
 
 func (m *machine) boot() {
-	if m.current != nil {
+	if m.current != nil || m.scrapped {
 		return
 	}
 	h := &host{machine: m, self: steering.Peer{Addr: m.addr, Incarnation: firstIncarnation + m.boots}}

@@ -175,6 +175,37 @@ func loseHost(h *host) {
 	}, d, h)
 }
 
+// outliveTheOthers has a gateway go unheard, and its successors go off at about the time that it returns. None of them boots again.
+func outliveTheOthers(h *host) {
+	if h.hiddenUntil != 0 {
+		return
+	}
+	d := h.between(3*time.Second, 7*time.Second)
+	h.hiddenUntil = h.now + d
+	h.strike("an absence", oneOf[outage](&h.clock, cutOff, freeze, cutFromTheFleet, cutOneWay), d, h)
+	for _, m := range without(slices.Clone(h.machines), h.machine) {
+		offAt, wordAt := d-h.between(0, 2*time.Second)+h.between(0, time.Second), d+h.between(2*time.Second, 10*time.Second)
+		extend(h.now+wordAt, &h.troubleUntil)
+		h.after(offAt, m.scrap)
+		h.after(wordAt, m.insistOnDeath)
+	}
+}
+
+func (m *machine) scrap() {
+	if m.scrapped = true; m.current != nil {
+		m.activity[PowerLosses]++
+		m.current.blame()
+		m.current.powerOff()
+	}
+}
+
+// insistOnDeath is an operator who says so again whenever the store has not taken it, or has lost it.
+func (m *machine) insistOnDeath() {
+	if m.declareDead(); !m.closing {
+		m.after(time.Second, m.insistOnDeath)
+	}
+}
+
 // dieWithStore leaves nothing stored to say what the gateway was doing.
 func dieWithStore(h *host) {
 	h.strike("the loss of the store", loseStore, h.briefly(), h)

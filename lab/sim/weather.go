@@ -60,6 +60,9 @@ const zoneSeeds = 1 << 58
 // hostSeeds is the first seed that loses a host which is its own front.
 const hostSeeds = 1 << 57
 
+// survivorSeeds is the first seed in which a gateway returns just as all the others go off for good.
+const survivorSeeds = 1 << 54
+
 // Chance seldom cuts a link while a socket is on loan, or moves a connection that has ended. So one seed in so many aims at each.
 // The seed itself says which, since to draw it would change every other schedule.
 const aimedEvery = 8
@@ -102,6 +105,10 @@ func drawWeather(c *clock, seed uint64) weather {
 		w.lengthen(c)
 		w.outlastTheGrace(c, loseHost)
 		w.gateways, w.sharedHosts, w.grace = 3, 3, 5*time.Second
+	case seed&survivorSeeds != 0:
+		w.lengthen(c)
+		w.outlastTheGrace(c, outliveTheOthers)
+		w.span = c.between(9*time.Second, 15*time.Second)
 	case kind < 0.06:
 		w.chooseRow(c)
 	case kind < 0.3:

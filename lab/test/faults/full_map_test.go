@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 	"github.com/tidewater/relay/server/lab"
 	"github.com/tidewater/relay/server/lab/labtest"
@@ -34,10 +33,9 @@ func TestAGatewayWithMoreClientsThanRoutesComesBack(t *testing.T) {
 func TestAGatewayWithMoreClientsThanRoutesOutlivesItsOnlySuccessor(t *testing.T) {
 	t.Setenv(sabotage.RoutesVariable, "128")
 	r := rig.On(t, labtest.Start(t, lab.Options{Gateways: 2, Fronts: 1, Workers: 1, Buckets: 64, EchoOnly: true, BinDir: labtest.SabotagedBinDir(t)}))
-	bug := testkit.KnownBug(t, "M1b")
 	r.MustRelay("drain", "gw2")
 	r.MustRelay("undrain", "gw2")
-	r.Connect(200)
+	clients := r.Connect(200)
 
 	r.Do("cut", "gw1")
 	r.Eventually("gw2 has the buckets", func() bool { return r.Gateway("gw2").Buckets == 64 })
@@ -45,6 +43,8 @@ func TestAGatewayWithMoreClientsThanRoutesOutlivesItsOnlySuccessor(t *testing.T)
 	r.Do("kill", "gw2")
 	r.Do("heal", "gw1")
 	if unserved := r.Unserved(32, 15*time.Second); unserved > 0 {
-		bug.Errorf("%d of 32 new clients were not served, though gw1 is well", unserved)
+		t.Fatalf("%d of 32 new clients were not served, though gw1 is well", unserved)
 	}
+	r.ExpectEchoes(clients)
+	r.Eventually("gw1 is back, with every bucket", func() bool { return r.Record("gw1").Current() && r.Gateway("gw1").Buckets == 64 })
 }

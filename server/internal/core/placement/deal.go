@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -62,6 +63,7 @@ type lot struct {
 // DealOrphans deals out the buckets of the failed, and those of the overdue whose successors are bypassed.
 func (d *Dealer) DealOrphans(overdue []steering.Holdings) {
 	lots := d.lots()
+	d.leaveWithTheReturning(lots)
 	for _, h := range overdue {
 		if d.at(h.Owner.Addr).Bypassed != 0 && slices.Contains(d.silenced, h.Owner) {
 			l := &lot{handover: handover{owner: h.Owner}, heirs: d.following(h.Owner.Addr, h.Owner)}
@@ -92,6 +94,33 @@ func (d *Dealer) DealOrphans(overdue []steering.Holdings) {
 				g := successors[i%len(successors)]
 				d.give(g, d.claimAbove(b, d.ownerships[b]))
 				load[g.Peer]++
+			}
+		}
+	}
+}
+
+// leaveWithTheReturning is for the buckets of the failed that nobody is fit to inherit. A returning gateway inherits
+// those that it has yet to cede. It may have no room to cede them, which only a living owner could make, and so never become fit.
+func (d *Dealer) leaveWithTheReturning(lots []*lot) {
+	heirless := map[steering.Bucket]bool{}
+	for _, l := range lots {
+		if l.owner != (steering.Peer{}) && l.party == (steering.Peer{}) && len(l.fit) == 0 {
+			for _, b := range l.buckets {
+				heirless[b] = true
+			}
+		}
+	}
+	if len(heirless) == 0 {
+		return
+	}
+	for _, h := range d.Holdings {
+		able := d.ifAble(h.Owner)
+		if len(able) == 0 || !able[0].Returning || able[0].Mode == fleet.Drained {
+			continue
+		}
+		for _, claim := range h.Claims {
+			if heirless[claim.Bucket] {
+				d.give(able[0], d.claimAbove(claim.Bucket, d.ownerships[claim.Bucket]))
 			}
 		}
 	}
@@ -172,8 +201,9 @@ func (d *Dealer) give(to fleet.Gateway, claim steering.Claim) {
 }
 
 // Untaken returns the inherited claims that living successors have yet to take, and a digest of them. It leaves
-// out those that only raise a claim of the successor's own, since the fronts steer there already.
+// out those that only raise a claim of the successor's own, if the fronts steer by that already.
 func (c Census) Untaken(ownerships []Ownership) (untaken []steering.Holdings, digest uint64) {
+	steeredBy := sync.OnceValue(func() []steering.Epoch { return c.highestTaken(len(ownerships)) })
 	for _, h := range c.Holdings {
 		if len(h.Inherited) == 0 {
 			continue
@@ -182,7 +212,7 @@ func (c Census) Untaken(ownerships []Ownership) (untaken []steering.Holdings, di
 		}
 		own := make(map[steering.Bucket]bool, len(h.Claims))
 		for _, claim := range h.Claims {
-			own[claim.Bucket] = true
+			own[claim.Bucket] = claim.Epoch == steeredBy()[claim.Bucket]
 		}
 		waiting := steering.Holdings{Owner: h.Owner}
 		for _, claim := range h.Inherited {
@@ -196,6 +226,17 @@ func (c Census) Untaken(ownerships []Ownership) (untaken []steering.Holdings, di
 		}
 	}
 	return untaken, digest
+}
+
+// highestTaken returns each bucket's highest epoch, but for the claims that are only inherited.
+func (c Census) highestTaken(buckets int) []steering.Epoch {
+	epochs := make([]steering.Epoch, buckets)
+	for _, h := range c.Holdings {
+		for _, claim := range h.Claims {
+			epochs[claim.Bucket] = max(epochs[claim.Bucket], claim.Epoch)
+		}
+	}
+	return epochs
 }
 
 // Laggards returns the successors to mark as bypassed, so that others can have their overdue shares. Each may

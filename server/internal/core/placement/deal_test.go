@@ -159,6 +159,17 @@ func TestAClaimThatOnlyRaisesItsMakersOwnIsNeverOverdue(t *testing.T) {
 	}
 }
 
+// The fronts steer to the dead until it is taken.
+func TestAClaimThatRaisesABeatenOneCanBeOverdue(t *testing.T) {
+	c := newCensus(2)
+	c.succeedFirst()
+	c.kill(2)
+	c.Holdings[0].Inherited = []steering.Claim{{Epoch: 7}}
+	if untaken, _ := c.Untaken(c.Ownerships(1)); len(untaken) != 1 {
+		t.Errorf("%+v is waiting", untaken)
+	}
+}
+
 func TestThePlannersAreFewAndSpreadOverTheZones(t *testing.T) {
 	m := dealt(100, 1, 128).Members
 	for i, zone := range []string{"a", "a", "a", "b", "c", "c"} {

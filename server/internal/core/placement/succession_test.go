@@ -45,6 +45,12 @@ func (c *census) claim(n int, e steering.Epoch) {
 	c.Holdings = append(c.Holdings, steering.Holdings{Owner: gw(n), Claims: []steering.Claim{{Epoch: e}}})
 }
 
+// succeedFirst has the second gateway take the bucket, and the first return.
+func (c *census) succeedFirst() {
+	c.claim(2, 6)
+	c.gateway(1).Returning = true
+}
+
 func (c *census) intend(target int) {
 	c.Holdings[0].Intents = []steering.Intent{{Claim: steering.Claim{Epoch: 6}, Target: gw(target)}}
 }
@@ -87,6 +93,10 @@ func TestWhoInherits(t *testing.T) {
 		{"the next gateway, from the unheard", func(c *census) { c.silence(1) }, []string{"gw2@6"}},
 		{"not one that is unheard too", func(c *census) { c.silence(1); c.gateway(2).Unheard = 1 }, []string{"gw3@6"}},
 		{"not one that has yet to cede", func(c *census) { c.silence(1); c.gateway(2).Returning = true }, []string{"gw3@6"}},
+		{"one that has yet to cede this very bucket, if it must", func(c *census) { c.succeedFirst(); c.silence(2); c.kill(3) }, []string{"gw1@7"}},
+		{"not that one, if another is fit", func(c *census) { c.succeedFirst(); c.silence(2) }, []string{"gw3@7"}},
+		{"not that one, while the successor may still reset", func(c *census) { c.succeedFirst(); c.gateway(2).Unheard = 1; c.kill(3) }, nil},
+		{"not one that has other buckets to cede", func(c *census) { c.silence(1); c.gateway(2).Returning = true; c.kill(3) }, nil},
 		{"the target of an unheard source", func(c *census) { c.intend(3); c.silence(1) }, []string{"gw3@7"}},
 		{"a third, if both are unheard", func(c *census) { c.intend(2); c.silence(1); c.silence(2) }, []string{"gw3@7"}},
 		{"nobody, from a source that only plans to move it", func(c *census) { c.intend(3); c.silence(3) }, nil},
