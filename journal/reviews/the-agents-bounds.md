@@ -51,7 +51,7 @@ None of these can end the agent.
 | closed sockets that await a look | clients that come and go | none, but sweeps speed up ([M3](../bugs/M3-sweeps-fell-behind.md)) |
 | the gateway's own TIME_WAITs | servers that close first | two minutes' worth. A handoff weighs them ([M4](../bugs/M4-ended-connections-lengthened-the-freeze.md)) |
 | questions to a holder | a successor, once a second for each bucket | 4,096 flows between two ticks, and the rest are ignored |
-| buckets that are owed | a gateway's return | 30 s, though it makes progress (M5, open) |
+| buckets that are owed | a gateway's return | 30 s from the last that went back ([M5](../bugs/M5-giving-back-ran-out-of-time.md)) |
 | the copy of the routes | every write to `flows` or to a bucket | it is written afresh when it has doubled, which holds the loop for as long as reading the map takes. A full disk removes it, with a warning |
 
 ## Other effects that end the agent

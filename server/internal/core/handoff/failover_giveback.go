@@ -17,12 +17,48 @@ import (
 // The holder's gate remembers its wish. If the owner's agent forgets, the holder
 // reminds it in answer to each Recall, with a Held that answers no List.
 
-// giveBackWeight bounds one such handoff: each connection and each bucket counts one.
-const giveBackWeight = 128
+const (
+	// giveBackWeight bounds one such handoff.
+	giveBackWeight = 128
+	// A round goes on to another handoff only while it has moved fewer connections than this, and fewer handoffs than that wait for the store.
+	giveBackConns, giveBackHandoffs = giveBackWeight / 2, 64
+)
 
+// givingBack goes in rounds, each of which tries a bucket once at most. Within one, a handoff follows the commit of the last.
 type givingBack struct {
 	buckets []*bucket
-	next    time.Duration
+	next    time.Duration // round
+
+	untried [][]*bucket // in this round, by the gateway that wants them
+	turn    int         // among those, so that none waits for another's
+	conns   int         // that this round has moved
+	goesOn  bool
+
+	gave, got progress
+}
+
+// progress has, for each other gateway, the last run of buckets that went back with no gap of giveBackTimeout.
+type progress map[netip.Addr]struct{ first, last time.Duration }
+
+func (p *progress) note(with netip.Addr, now time.Duration) {
+	if *p == nil {
+		*p = progress{}
+	}
+	run, known := (*p)[with]
+	if !known || now >= run.last+giveBackTimeout {
+		run.first = now
+	}
+	run.last = now
+	(*p)[with] = run
+}
+
+// waitsFor reports whether b is still waited for. A run that began in its time extends that, but revives none that was given up.
+func (p progress) waitsFor(b *bucket, with netip.Addr, now time.Duration) bool {
+	if now < b.returnedBy {
+		return true
+	}
+	run, known := p[with]
+	return known && run.first < b.returnedBy && now < run.last+giveBackTimeout
 }
 
 // StandIns has, for each gateway, the ceded buckets that this one had only been keeping for it.
@@ -91,7 +127,9 @@ func (n *Node) wantsBack(b *bucket) bool {
 	return b.ceded && !home && !n.admission.Draining && n.admission.Closed.Code != reason.NotServing
 }
 
-func (n *Node) awaitsReturn(b *bucket) bool { return n.wantsBack(b) && n.now < b.returnedBy }
+func (n *Node) awaitsReturn(b *bucket) bool {
+	return n.wantsBack(b) && n.giving.got.waitsFor(b, b.route.Peer, n.now)
+}
 
 // askBack is for a bucket with no stragglers. The store no longer names this gateway as
 // its holder, so an owner that has only now read that will send neither a List nor a Recall.
@@ -122,34 +160,69 @@ func (n *Node) reminded(holder steering.Peer, c steering.Claim) {
 
 func (n *Node) giveBack() {
 	g := &n.giving
-	if len(g.buckets) == 0 || n.now < g.next {
-		return
+	if len(g.buckets) > 0 && n.now >= g.next {
+		n.beginRound()
 	}
-	g.next = n.now + retryInterval
-	g.buckets = slices.DeleteFunc(g.buckets, n.noLongerOwed)
+	for g.goesOn && len(g.untried) > 0 {
+		g.turn++
+		i := g.turn % len(g.untried)
+		start, rest := n.nextToGiveBack(g.untried[i])
+		if g.untried[i] = rest; len(rest) == 0 {
+			g.untried = slices.Delete(g.untried, i, i+1)
+		}
+		if len(start.Buckets) > 0 {
+			g.goesOn = false
+			start.apply(n)
+		}
+	}
+}
 
-	var start Start
-	weight, room := 0, map[netip.Addr]int{}
+func (n *Node) beginRound() {
+	g := &n.giving
+	g.buckets = slices.DeleteFunc(g.buckets, n.noLongerOwed)
+	g.next, g.untried, g.conns, g.goesOn = n.now+retryInterval, nil, 0, true
 	for _, b := range g.buckets {
 		if b.intent.Epoch == 0 {
 			n.intend(b, b.owedTo)
 		}
-		if weight >= giveBackWeight || b.intent.Target != b.owedTo || !n.ready(b) {
+		if !n.mayGoBack(b) {
 			continue
 		}
-		to := b.owedTo.Addr
-		if _, known := room[to]; !known && !n.Barred(to).Given() {
-			room[to] = n.roomAt(to) - n.undecidedFor(to)
+		if i := slices.IndexFunc(g.untried, func(others []*bucket) bool { return others[0].owedTo == b.owedTo }); i >= 0 {
+			g.untried[i] = append(g.untried[i], b)
+		} else {
+			g.untried = append(g.untried, []*bucket{b})
 		}
-		if b.movers() == 0 || room[to] > 0 {
-			room[to] -= b.movers()
+	}
+}
+
+func (n *Node) mayGoBack(b *bucket) bool {
+	return n.owes(b) && b.intent.Target == b.owedTo && n.ready(b)
+}
+
+// nextToGiveBack makes one handoff from the first of some buckets that are owed to one gateway.
+func (n *Node) nextToGiveBack(owed []*bucket) (start Start, rest []*bucket) {
+	to, weight, room := owed[0].owedTo.Addr, 0, 0
+	if !n.Barred(to).Given() {
+		room = n.roomAt(to) - n.undecidedFor(to)
+	}
+	for ; len(owed) > 0 && weight < giveBackWeight; owed = owed[1:] {
+		b := owed[0]
+		if load := n.load(b); n.mayGoBack(b) && (load.Conns == 0 || room > 0) {
+			room, weight = room-load.Conns, weight+load.Weight()
 			start.Buckets, start.Patience = append(start.Buckets, b.id), max(start.Patience, min(b.aborts/2, 4))
-			weight += 1 + b.movers()
 			b.aborts++
 		}
 	}
-	if len(start.Buckets) > 0 {
-		start.apply(n)
+	return start, owed
+}
+
+// noteGivenBack is for any handoff of buckets that has committed.
+func (s *source) noteGivenBack(conns int) {
+	if g := &s.giving; slices.ContainsFunc(s.parts, func(b *bucket) bool { return b.owedTo.Addr == s.peer.Addr }) {
+		g.gave.note(s.peer.Addr, s.now)
+		g.conns += conns
+		g.goesOn = g.conns < giveBackConns && len(s.sources) < giveBackHandoffs
 	}
 }
 
@@ -163,7 +236,9 @@ func (n *Node) undecidedFor(target netip.Addr) (conns int) {
 	return conns
 }
 
-func (n *Node) owes(b *bucket) bool { return b.owned() && n.now < b.returnedBy }
+func (n *Node) owes(b *bucket) bool {
+	return b.owned() && n.giving.gave.waitsFor(b, b.owedTo.Addr, n.now)
+}
 
 func (n *Node) noLongerOwed(b *bucket) bool {
 	if b.busy || n.owes(b) && !n.isDown(b.owedTo.Addr) {

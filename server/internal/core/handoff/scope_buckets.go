@@ -61,7 +61,11 @@ func (buckets) objection(s *source, refused []Refusal) reason.Reason {
 	return reason.ConnectionsRefused.Because("the target refused every connection: " + refused[0].Reason.Text)
 }
 
-func (buckets) decided(*source, Decided) {}
+func (buckets) decided(s *source, d Decided) {
+	if d.Outcome == Committed {
+		s.noteGivenBack(d.Moved)
+	}
+}
 
 // undo leaves b with the epoch that the attempt used up.
 func (buckets) undo(s *source, b *bucket) {
