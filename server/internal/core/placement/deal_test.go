@@ -159,6 +159,17 @@ func TestAClaimThatOnlyRaisesItsMakersOwnIsNeverOverdue(t *testing.T) {
 	}
 }
 
+func TestAReturningGatewayIsDealtOnlyWhatItHasLost(t *testing.T) {
+	c := newCensus(2)
+	c.succeedFirst()
+	c.kill(2)
+	c.Holdings[0].Claims = append(c.Holdings[0].Claims, steering.Claim{Bucket: 1, Epoch: 5})
+	d := c.NewDealer(c.Ownerships(2), nil)
+	if d.DealOrphans(nil); len(d.Shares) != 1 || !slices.Equal(d.Shares[0].Claims, []steering.Claim{{Epoch: 7}}) {
+		t.Errorf("the shares are %+v", d.Shares)
+	}
+}
+
 // The fronts steer to the dead until it is taken.
 func TestAClaimThatRaisesABeatenOneCanBeOverdue(t *testing.T) {
 	c := newCensus(2)
