@@ -64,6 +64,7 @@ type Edge struct {
 
 	sinceDelivery func(socket) time.Duration // a test cannot make the kernel's own times pass
 	maxHeadTime   time.Duration              // nor would it wait so long
+	maxBodyTime   time.Duration              // nor rely on so short a wait
 
 	// These go on through a reload that leaves them as they were.
 	retirements map[pool.Entry]context.CancelFunc
@@ -95,7 +96,7 @@ type listener struct {
 
 // New returns an Edge with no listeners. It will open them with listen, which is Listening.Listen outside tests.
 func New(listen func(network, address string) (relay.Listener, error)) *Edge {
-	e := &Edge{made: time.Now(), listen: listen, sinceDelivery: socket.SinceDelivery, maxHeadTime: maxHeadTime, SinceLapse: func() (time.Duration, bool) { return 0, false }}
+	e := &Edge{made: time.Now(), listen: listen, sinceDelivery: socket.SinceDelivery, maxHeadTime: maxHeadTime, maxBodyTime: maxBodyTime, SinceLapse: func() (time.Duration, bool) { return 0, false }}
 	e.serving.Store(new([]*listener))
 	e.patience, e.giveUp = context.WithCancel(context.Background())
 	go e.pairs.patrol(e.patience)

@@ -102,7 +102,7 @@ func (p *pair) passRequest(buffer, out []byte) (bool, error) {
 	case waits:
 		w.pipelined = len(in) > 0
 	case w.Stage == http1.Idle:
-		out, took, err = p.beginRequest(out, in)
+		out, took, err = p.beginRequest(out, in, errors.Is(end, io.EOF))
 	default:
 		out, took, err = w.PassRequest(out, in)
 	}
@@ -128,7 +128,7 @@ func (p *pair) passRequest(buffer, out []byte) (bool, error) {
 }
 
 // beginRequest is PassRequest for a request that has yet to be routed.
-func (p *pair) beginRequest(out, in []byte) (_ []byte, took int, err error) {
+func (p *pair) beginRequest(out, in []byte, isAll bool) (_ []byte, took int, err error) {
 	w := p.web
 	request, took, err := http1.ReadRequest(in)
 	if request == nil {
@@ -136,6 +136,11 @@ func (p *pair) beginRequest(out, in []byte) (_ []byte, took int, err error) {
 			w.wait.begin(forHead, p.listener.edge.maxHeadTime, p)
 		}
 		return out, took, err
+	}
+	if !isAll && len(in) < bufferSize && request.IsArriving(bufferSize) {
+		if w.wait.begin(forBody, p.listener.edge.maxBodyTime, p); !w.wait.limit.Passed() {
+			return out, 0, nil
+		}
 	}
 	w.wait.stop()
 	if err := p.route(request); err != nil {

@@ -22,7 +22,7 @@ func (w *web) encode(e layer.Encoder) layer.Encoder {
 
 func decodeWeb(d *layer.Decoder) *web {
 	w := &web{Exchange: http1.Decode(d), former: string(d.Bytes()), reused: d.Bool(), closing: d.Bool()}
-	if w.wait.what = awaited(d.Uint(uint64(forClose))); w.wait.what != forNothing {
+	if w.wait.what = awaited(d.Uint(uint64(forBody))); w.wait.what != forNothing {
 		w.wait.limit = awake.After(time.Duration(d.Uint(math.MaxInt64)))
 	}
 	return w

@@ -149,14 +149,14 @@ func TestAnExchangeMovesAfterEveryByte(t *testing.T) {
 				s.move()
 			}
 		}
-		const head, body = "PUT / HTTP/1.1|Host: a|Transfer-Encoding: chunked|", "2|ab|0|A: b||"
-		const response = "HTTP/1.1 100 Go||HTTP/1.1 200 OK|Transfer-Encoding: chunked||" + body
+		const head, body = "PUT / HTTP/1.1|Host: a|Transfer-Encoding: chunked|", "1|a|1|b|0|A: b||"
+		const response = "HTTP/1.1 100 Go||HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ab|0|A: b||"
 		client := s.dial()
 		dribble(client, head)
 		s.say(client, "|")
 		backend := s.accept()
 		dribble(client, body)
-		s.hear(backend, head+"@Connection: close||"+body)
+		s.hear(backend, head+"@|"+body)
 		dribble(backend, response)
 		s.hear(client, response)
 		s.say(client, get("/"))
@@ -398,16 +398,56 @@ func BenchmarkRequest(b *testing.B) {
 	}
 }
 
-// The backend does as Node.js does: it goes on reading after its answer, unless it was asked to close.
-func TestAnUploadThatCrossesItsEarlyAnswerIsReadOrItsClientIsTold(t *testing.T) {
+// patientWithBodies keeps a slow host from using up the time for which a head waits.
+func (s site) patientWithBodies() {
+	for _, l := range []*listener{s.here, s.there} {
+		l.edge.maxBodyTime = time.Hour
+		check(s, l.edge.Apply([]Route{s.route})) // which orders that before any client's read of it
+	}
+}
+
+// Node.js goes on reading after its answer, and Go drains the body before its own, unless they were asked to close.
+func TestASmallBodyGoesWithItsHeadAndAsksForNoClose(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		s.patientWithBodies()
+		const head = "PUT / HTTP/1.1|Host: a|Content-Length: 60000|@|"
+		client, third := s.dial(), strings.Repeat("a b\n", 5000)
+		for _, piece := range []string{head, third, third} {
+			s.say(client, piece)
+			s.move()
+		}
+		s.say(client, third+get("/"))
+		backend := s.accept()
+		s.hear(backend, head+third+third+third)
+		s.answer(backend, client)
+		expectNoMore(t, backend)
+		s.hear(s.accept(), get("/"))
+	})
+}
+
+func TestAHeadWaitsForNoBodyThatIsLargeOrIsNotOnItsWay(t *testing.T) {
+	s := newSite(t, kind{})
+	s.patientWithBodies()
+	for fields, ends := range map[string]bool{"Content-Length: 65536|": false, "Expect: 100-continue|Content-Length: 3|": false, "Content-Length: 3|": true} {
+		client, head := s.dial(), "PUT / HTTP/1.1|Host: a|"+fields
+		if s.say(client, head+"|"); ends {
+			check(t, client.CloseWrite())
+		}
+		s.hear(s.accept(), head+"@Connection: close||")
+	}
+}
+
+func TestALargeUploadThatCrossesItsEarlyAnswerIsReadOrItsClientIsTold(t *testing.T) {
 	bug, s := testkit.KnownBug(t, "J40"), newSite(t, kind{})
 	client := s.dial()
-	s.say(client, "PUT / HTTP/1.1|Host: a|Content-Length: 3||a b")
+	s.say(client, "PUT / HTTP/1.1|Host: a|Content-Length: 70000||"+strings.Repeat("a", 70000))
 	backend := s.accept()
 	request, err := http.ReadRequest(bufio.NewReader(backend))
 	check(t, err)
+	_, err = io.Copy(io.Discard, request.Body)
+	check(t, err)
 	s.answer(backend, client)
 	if request.Close {
-		bug.Errorf("the client has a success, and the edge has told the backend to close without reading the body")
+		bug.Errorf("the client has a success, though the edge has told the backend that it may close without reading the body")
 	}
 }

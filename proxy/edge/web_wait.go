@@ -14,6 +14,8 @@ import (
 const (
 	// maxHeadTime is from a head's first byte to its last.
 	maxHeadTime = 30 * time.Second
+	// maxBodyTime is how long a head waits for a small body. Its client may be waiting for an answer, so the head then goes alone.
+	maxBodyTime = time.Second
 	// maxLegless is how long a client with no leg may send no request, unless the idle timeout is shorter. With a leg, the backend decides.
 	maxLegless = time.Minute
 	// maxClosing is how long a client has to close its own half.
@@ -28,6 +30,7 @@ const (
 	forRequest
 	forHead
 	forClose
+	forBody
 )
 
 // A wait is that time. A move does not restart it.
@@ -74,6 +77,9 @@ func (p *pair) heedWait() error {
 	w := &p.web.wait
 	if p.web.closing {
 		w.begin(forClose, maxClosing, p)
+	} else if w.what == forBody {
+		w.timer.Reset(w.limit.Left()) // the process may have been paused
+		return nil
 	} else if p.leg.conn == nil && w.what == forNothing {
 		w.begin(forRequest, p.timeFor(forRequest), p)
 	} else if w.what == forNothing {

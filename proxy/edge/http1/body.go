@@ -55,13 +55,14 @@ func (b body) appendFraming(out []byte) []byte {
 	}
 }
 
-func (b *body) pass(out, in []byte) (_ []byte, took int, err error) {
+// pass keeps the sizes of a response's chunks. It chooses its own for a request.
+func (b *body) pass(out, in []byte, isRequest bool) (_ []byte, took int, err error) {
 	if len(out) == 0 && (b.part == sized || b.part == untilClose) { // the bulk of a large body is not copied
 		took = b.takeData(len(in))
 		return in[:took], took, nil
 	}
 	for more := 1; more > 0 && b.part != done && err == nil; took += more {
-		out, more, err = b.passPart(out, in[took:])
+		out, more, err = b.passPart(out, in[took:], isRequest)
 	}
 	return out, took, err
 }
@@ -80,18 +81,23 @@ func (b *body) takeData(available int) int {
 }
 
 // passPart takes nothing of a line or a trailer until that is whole.
-func (b *body) passPart(out, in []byte) (_ []byte, took int, err error) {
+func (b *body) passPart(out, in []byte, isRequest bool) (_ []byte, took int, err error) {
 	switch b.part {
 	case chunkSize:
-		return b.passSize(out, in)
+		if took, err = b.takeSize(in); b.part == chunkData && !isRequest {
+			out = append(strconv.AppendUint(out, b.left, 16), "\r\n"...)
+		}
+		return out, took, err
 	case chunkEnd:
 		if len(in) < 2 {
 			return out, 0, nil
 		} else if string(in[:2]) != "\r\n" {
 			return out, 0, errBadChunk
 		}
-		b.part = chunkSize
-		return append(out, "\r\n"...), 2, nil
+		if b.part = chunkSize; !isRequest {
+			out = append(out, "\r\n"...)
+		}
+		return out, 2, nil
 	case trailer:
 		size, err := headSize(in)
 		if size == 0 {
@@ -100,32 +106,37 @@ func (b *body) passPart(out, in []byte) (_ []byte, took int, err error) {
 		f := fields(in[:size])
 		if err := f.check(); err != nil {
 			return out, 0, err
+		} else if isRequest && indexOfRequest(in[:size]) >= 0 {
+			return out, 0, errBadChunk
 		}
 		b.part = done
 		return append(f.append(append(out, "0\r\n"...), ofRequest), "\r\n"...), size, nil
 	default:
-		took = b.takeData(len(in))
+		splits := isRequest && b.part == chunkData
+		if took = b.takeData(len(in)); splits {
+			return appendChunks(out, in[:took]), took, nil
+		}
 		return append(out, in[:took]...), took, nil
 	}
 }
 
-// passSize leaves out a chunk's extensions, which nothing uses and parsers disagree about.
-func (b *body) passSize(out, in []byte) (_ []byte, took int, err error) {
+// takeSize leaves out a chunk's extensions, which nothing uses and parsers disagree about.
+func (b *body) takeSize(in []byte) (took int, err error) {
 	end := bytes.IndexByte(in[:min(len(in), MaxHead)], '\n')
 	if end < 0 && len(in) < MaxHead {
-		return out, 0, nil
+		return 0, nil
 	} else if end < 1 || in[end-1] != '\r' {
-		return out, 0, errBadChunk
+		return 0, errBadChunk
 	}
 	digits, extensions, _ := bytes.Cut(in[:end-1], []byte(";"))
 	size, err := strconv.ParseUint(string(bytes.TrimRight(digits, " \t")), 16, 63)
 	if err != nil || !httpguts.ValidHeaderFieldValue(string(extensions)) {
-		return out, 0, errBadChunk
+		return 0, errBadChunk
 	}
 	if size == 0 {
 		b.part = trailer
-		return out, end + 1, nil
+		return end + 1, nil
 	}
 	*b = body{chunkData, size}
-	return append(strconv.AppendUint(out, size, 16), "\r\n"...), end + 1, nil
+	return end + 1, nil
 }

@@ -9,6 +9,7 @@
 //	response.go  a response's head, and the edge's own responses
 //	head.go      what both heads share
 //	body.go      lengths and chunks
+//	hidden.go    requests that hide in a body
 package http1
 
 import (
@@ -50,7 +51,7 @@ type Origin struct {
 // Begin starts the exchange, and appends the head that the backend gets.
 func (x *Exchange) Begin(out []byte, r *Request, from Origin) []byte {
 	*x = Exchange{
-		Stage: Asked, EndsClient: r.parsed.Close, EndsBackend: r.parsed.Close || r.mayHideRequest,
+		Stage: Asked, EndsClient: r.parsed.Close, EndsBackend: r.parsed.Close || r.risk != harmless,
 		request: r.body(), isHEAD: r.parsed.Method == http.MethodHead, isOld: r.parsed.ProtoMinor == 0, upgrade: r.upgrade(),
 	}
 	return r.append(out, x, from)
@@ -61,7 +62,7 @@ func (x *Exchange) Sending() bool { return x.request.part != done }
 
 // PassRequest appends what the backend gets of the body at the start of in, and says how much of in that took. The result may be part of in.
 func (x *Exchange) PassRequest(out, in []byte) (_ []byte, took int, err error) {
-	if out, took, err = x.request.pass(out, in); err != nil {
+	if out, took, err = x.request.pass(out, in, true); err != nil {
 		err = Refusal{http.StatusBadRequest, "the body's chunks are malformed"}
 	}
 	return out, took, err
@@ -82,7 +83,7 @@ func (x *Exchange) PassResponse(out, in []byte) (_ []byte, took int, err error) 
 	if x.Stage == Upgraded {
 		return append(out, in[took:]...), len(in), nil
 	}
-	out, more, err := x.response.pass(out, in[took:])
+	out, more, err := x.response.pass(out, in[took:], false)
 	if x.response.part == done {
 		x.Stage = Answered
 	}

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"net/http/httputil"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -64,15 +67,15 @@ var passed = map[string]string{
 	"GET / HTTP/1.0|Connection: Keep-Alive||":           "GET / HTTP/1.0|@Connection: keep-alive||",
 	"OPTIONS * HTTP/1.1|Host: a||":                      "OPTIONS * HTTP/1.1|Host: a|@|",
 	post + "x-forwarded-for: 1|X_Forwarded_For: 2|X-Forwarded-Proto: https|Forwarded: for=3|X-Real-Ip: 4||": post + "@|",
-	post + "Connection: X-Forwarded-For, content-length, Host, hop|Hop: 1|Content-Length: 2||a ":            post + "Content-Length: 2|@Connection: close||a ",
-	post + "Content-Length: 02|Content-Length: 02|Transfer_Encoding: chunked||a ":                           post + "Content-Length: 2|@Connection: close||a ",
+	post + "Connection: X-Forwarded-For, content-length, Host, hop|Hop: 1|Content-Length: 4||GET ":          post + "Content-Length: 4|@Connection: close||GET ",
+	post + "Content-Length: 04|Content-Length: 04|Transfer_Encoding: chunked||GET ":                         post + "Content-Length: 4|@Connection: close||GET ",
 	post + "Content-Length: 0||": post + "Content-Length: 0|@|",
-	post + "transfer-encoding: Chunked||0A ;x=\"y\"|0123456789|0|Sum: 1|X-Forwarded-For: 1|Content-Length: 5||": post + "Transfer-Encoding: chunked|@Connection: close||a|0123456789|0|Sum: 1||",
-	"GET / HTTP/1.1|Host: a|Content-Length: 31||" + next:                                                        "GET / HTTP/1.1|Host: a|Content-Length: 31|@Connection: close||" + next,
+	post + "transfer-encoding: Chunked||01 ;x=\"y\"|0|0|Sum: 1|X-Forwarded-For: 1|Content-Length: 5||": post + "Transfer-Encoding: chunked|@|1|0|0|Sum: 1||",
+	"GET / HTTP/1.1|Host: a|Content-Length: 31||" + next:                                               "GET / HTTP/1.1|Host: a|Content-Length: 31|@Connection: close||" + next,
 	upgrade: "GET / HTTP/1.1|Host: a|@Upgrade: websocket|Connection: Upgrade||",
 	post + "Connection: Upgrade, HTTP2-Settings|Upgrade: H2C, h2c-14, HTTP/2.0|HTTP2-Settings: x||": post + "@|",
-	post + "Upgrade: websocket||":                                        post + "@|",
-	post + "Connection: Upgrade|Upgrade: websocket|Content-Length: 1|| ": post + "Content-Length: 1|@Connection: close|| ",
+	post + "Upgrade: websocket||":                                           post + "@|",
+	post + "Connection: Upgrade|Upgrade: websocket|Content-Length: 4||GET ": post + "Content-Length: 4|@Connection: close||GET ",
 }
 
 func TestARequestIsWrittenAfreshAndTheNextIsLeft(t *testing.T) {
@@ -88,11 +91,34 @@ func TestARequestIsWrittenAfreshAndTheNextIsLeft(t *testing.T) {
 func TestABackendIsToldToReadNoFurtherThanABodyThatMayHideARequest(t *testing.T) {
 	for rest, ends := range map[string]bool{
 		"0||": false, `7||{"a":1}`: false, "3||a=b" + next: false,
-		"31||" + next: true, "5||GET /": true, "5||GET\xa0/": true, "2||a\n": true, "3||ab": true, "3||": true,
+		"31||" + next: true, "5||GET /": true, "5||GET\xa0/": true, "3||ab": true, "3||": true,
+		"12||a|x / http/1": true, "8||aaaPUT\ta": true,
 	} {
 		x := new(Exchange)
 		if sent, _, err := ask(x, wire(post+"Content-Length: "+rest), 1000); x.EndsBackend != ends || strings.Contains(sent, "Connection: close") != ends || x.EndsClient || err != nil {
 			t.Errorf("%q: it sent %q: %v", rest, sent, err)
+		}
+	}
+}
+
+func TestABodyThatHidesNoRequestEndsItsLegWithoutAWordToTheBackend(t *testing.T) {
+	for _, rest := range []string{"Content-Length: 2||a\n", `Content-Length: 29||{"to GETs": "get http://a/b"}`, "Content-Length: 3||\xa0\x00\xff", "Transfer-Encoding: chunked||"} {
+		x := new(Exchange)
+		if sent, _, err := ask(x, wire(post+rest), 1000); !x.EndsBackend || strings.Contains(sent, "Connection") || x.EndsClient || err != nil {
+			t.Errorf("%q: it sent %q: %v", rest, sent, err)
+		}
+	}
+}
+
+// A server may stop reading anywhere, so no part of what it gets may look like a request.
+func TestChunksKeepTheirDataAndShowNoRequest(t *testing.T) {
+	data := wire("GET /admin||x" + next + "PUT\xa0/ http/1.1|HEAD HTTP/")
+	for size := 1; size < 200; size++ {
+		sent, _, err := ask(new(Exchange), wire(chunked+fmt.Sprintf("%X|%s|0||", len(data), data)), size)
+		_, body, _ := strings.Cut(sent, "\r\n\r\n")
+		got, _ := io.ReadAll(httputil.NewChunkedReader(strings.NewReader(body)))
+		if string(got) != data || regexp.MustCompile(`(?i)HTTP/|(GET|PUT|HEAD)[^!-~]/`).MatchString(body) || strings.Contains(body, "HEAD ") || err != nil {
+			t.Errorf("in pieces of %d it sent %q: %v", size, body, err)
 		}
 	}
 }
@@ -107,7 +133,7 @@ var refused = map[int][]string{
 		post + "Transfer-Encoding: gzip, chunked||", post + "Transfer-Encoding: identity||", post + "Transfer-Encoding: chunked|Transfer-Encoding: chunked||",
 		"POST / HTTP/1.0|Transfer-Encoding: chunked||",
 		chunked + "1\nx|", chunked + "1;\nx|", chunked + "1;\rx|", chunked + "0x1|", chunked + "-1|", chunked + " 1|", chunked + "|", chunked + "1|xy|", chunked + "1|x\n0||",
-		chunked + "10000000000000000|", chunked + "0|" + next, chunked + strings.Repeat("0", MaxHead), chunked + "0|A: " + strings.Repeat("a", MaxHead),
+		chunked + "10000000000000000|", chunked + "0|" + next, chunked + "0|A: " + next, chunked + strings.Repeat("0", MaxHead), chunked + "0|A: " + strings.Repeat("a", MaxHead),
 	},
 	431: {post + "A: " + strings.Repeat("a", MaxHead), strings.Repeat("a", MaxHead)},
 	501: {"CONNECT a:1 HTTP/1.1|Host: a:1||"},
@@ -207,5 +233,17 @@ func BenchmarkExchange(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func BenchmarkChunkedUpload(b *testing.B) {
+	data := make([]byte, 60<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	var x Exchange
+	_, _, _ = ask(&x, wire(chunked), 1000)
+	in, out := fmt.Appendf(nil, "%x\r\n%s\r\n", len(data), data), make([]byte, 0, 64<<10)
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		_, _, _ = x.PassRequest(out, in)
 	}
 }

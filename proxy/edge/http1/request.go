@@ -16,7 +16,9 @@ type Request struct {
 	fields fields
 	target string // with no scheme or host
 
-	mayHideRequest bool // in its body
+	headSize int
+	missing  bool // some of a body that has a length
+	risk     risk
 }
 
 // ReadRequest returns the request at the start of in, or nil if its head is not whole yet, and how much of in it took. Its error is a Refusal.
@@ -42,7 +44,7 @@ func ReadRequest(in []byte) (r *Request, took int, err error) {
 	if err := r.check(); err != nil {
 		return nil, took, err
 	}
-	r.mayHideRequest = !r.isHarmless(head[size:])
+	r.headSize, r.missing, r.risk = size, r.parsed.ContentLength > int64(len(head)-size), riskOf(r.body(), head[size:])
 	return r, took + size, nil
 }
 
@@ -73,11 +75,9 @@ func (r *Request) body() body {
 	return bodyOf(r.parsed.TransferEncoding, r.parsed.ContentLength)
 }
 
-// isHarmless reports whether the body, which begins in, is sure to be no request to a server that leaves it unread and reads on.
-// That takes a body which has all arrived, and has no space or line's end: it could only spoil the method of the client's next request.
-func (r *Request) isHarmless(in []byte) bool {
-	b := r.body()
-	return b.part == done || b.part == sized && b.left <= uint64(len(in)) && !slices.ContainsFunc(in[:b.left], func(c byte) bool { return c <= ' ' || c > '~' })
+// IsArriving reports whether the rest of the request is on its way, and would bring it to at most size bytes. It is then worth a wait, as hidden.go explains.
+func (r *Request) IsArriving(size int) bool {
+	return r.missing && r.parsed.ContentLength <= int64(size-r.headSize) && !r.fields.has("Expect")
 }
 
 // carryRequests are protocols, besides h2c and its drafts, through which requests would reach a backend unread.
@@ -109,5 +109,5 @@ func (r *Request) append(out []byte, x *Exchange, from Origin) []byte {
 	if from.Secure {
 		out = append(out, 's')
 	}
-	return endHead(append(out, "\r\n"...), x.upgrade, x.EndsBackend, x.isOld)
+	return endHead(append(out, "\r\n"...), x.upgrade, x.EndsClient || r.risk == hidesRequest, x.isOld)
 }
