@@ -20,4 +20,4 @@ The worker lists such pairs in each answer to the evictor's look, so they are ne
 
 **Cost:** A backend that never reads such a stream fails the drain, even with `--evict`. To close that backend's connection ends the pair.
 
-**Left:** A server on an open port does not use Relay, so nothing says what it has read of a socket that both ends have closed. `--evict` still gives those up, and counts them.
+**Left:** A server on an open port does not use Relay, so nothing says what it has read of a socket that both ends have closed. That became [J3b](J3b-evicting-an-open-ports-last-input.md).

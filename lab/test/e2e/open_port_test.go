@@ -6,8 +6,11 @@ import (
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/lab/test/crowd"
 )
 
@@ -72,6 +75,40 @@ func TestAnOpenPortsSocketsAreFollowedWhileNoAgentRuns(t *testing.T) {
 	f.expectBlockers(want)
 	f.MustRelay("drain", "gw1", "--detach")
 	eventually(t, want, func() bool { return strings.Contains(f.gateway("gw1").Trouble, want) })
+	f.MustRelay("drain", "gw1", "--evict", "100")
+	if n, _ := kept.Read(make([]byte, 1)); n > 0 {
+		testkit.KnownBug(t, "J3b").Errorf("the drain succeeded, though a server had yet to read what a client had seen acknowledged")
+	}
+}
+
+func TestAnEvictionSparesWhatAServerOnAnOpenPortHasYetToReadOfAnEndedStream(t *testing.T) {
+	f := startOnOne(t, appPort)
+	ln := f.listenOnBoth()
+	open, _ := f.withUnreadInput(ln, 0)
+	halfClosed, halfServer := f.withUnreadInput(ln, 0)
+	closed, closedServer := f.withUnreadInput(ln, 1)
+	f.MustRelay("lab", "fault", "kill-agent", "gw1") // the next can tell that all three are still there
+	f.MustRelay("lab", "fault", "restart-agent", "gw1")
+	check(t, errors.Join(halfClosed.CloseWrite(), closed.CloseWrite(), closedServer.CloseWrite()))
+	says := func(want string) {
+		eventually(t, want, func() bool { return strings.Contains(f.gateway("gw1").Trouble, want) })
+	}
+
+	f.MustRelay("drain", "gw1", "--detach", "--evict", "100")
+	if _, err := open.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("the open one got %v", err)
+	}
+	says("1 stragglers remain")
+	must(io.WriteString(halfServer, "d"))
+	must(halfClosed.Read(make([]byte, 1)))
+	must(halfServer.Read(make([]byte, 1))) // so now it may be evicted
+
+	says("has yet to close 1 connections")
+	time.Sleep(4 * time.Second) // past the time that it has to end by itself
+	if g := f.gateway("gw1"); g.State == "drained" {
+		t.Error("the drain gave up a socket that has input")
+	}
+	check(t, closedServer.Close())
 	f.MustRelay("drain", "gw1", "--evict", "100")
 }
 

@@ -64,10 +64,4 @@ func (g drainGateway) lastingUnclosed() func(*loop, handoff.Inventory, acceptQue
 	}
 }
 
-func (g drainGateway) GiveUpUnclosed() int {
-	sockets, err := g.gate.Unclosed()
-	if err != nil || g.gate.GiveUpUnclosed() != nil {
-		return 0 // the drain goes on waiting, and names them
-	}
-	return len(sockets)
-}
+func (g drainGateway) GiveUpUnclosed() int { return g.gate.GiveUpUnclosed() }

@@ -33,10 +33,11 @@ type Gateway interface {
 	// Announce tells the servers that a drain is waiting for the connections that they keep.
 	Announce()
 	// Evict resets a straggler, or if that has ended its leg, and reports whether there was one.
+	// It spares one whose client has ended a stream that the server has yet to read.
 	Evict(steering.Flow) bool
 	// EvictEnded is Evict, but only for a pair whose client has ended.
 	EvictEnded(steering.Flow) bool
-	// GiveUpUnclosed empties State.Unclosed, and returns how many sockets that had.
+	// GiveUpUnclosed takes out of State.Unclosed the sockets that the agent has lost track of, and counts them.
 	GiveUpUnclosed() int
 	// Intend replaces the planned moves. They are stored once State says so.
 	// It also has the gateway read [Drainer.Terms] again, so that the last call of a drain ends those.

@@ -61,7 +61,7 @@ func (op *Operation) evict(ctx context.Context, e *evictor, s State) {
 	op.mu.Unlock()
 	if e.gap > 0 && len(s.Unclosed) > 0 {
 		e.unclosedSince = cmp.Or(e.unclosedSince, time.Now())
-		if grace, _ := e.graces(); time.Since(e.unclosedSince) >= grace { // their clients have gone, so no rate applies
+		if grace, _ := e.graces(); time.Since(e.unclosedSince) >= grace { // no client is reset, so no rate applies
 			op.evicted.Add(int64(op.gateway.GiveUpUnclosed()))
 		}
 	}

@@ -50,11 +50,8 @@ func (g *Gate) Unclosed() (map[uint64]uint16, error) {
 
 // NoteClosed takes a socket out of [Gate.Unclosed].
 func (g *Gate) NoteClosed(cookie uint64) error {
+	if cookie == 0 {
+		return g.objects.Unnoted.Put(uint32(0), uint16(0))
+	}
 	return deleteIfPresent(g.objects.Unclosed, cookieKey(cookie))
-}
-
-// GiveUpUnclosed empties [Gate.Unclosed].
-func (g *Gate) GiveUpUnclosed() error {
-	err := emptyTrie[[8]byte, uint16](g.objects.Unclosed)
-	return errors.Join(err, g.objects.Unnoted.Put(uint32(0), uint16(0)))
 }

@@ -14,6 +14,8 @@ type Victim struct {
 	// Such a process can hold the socket's lock, and Destroy then waits for as long as it likes.
 	Cookie uint64
 	UID    uint32
+	// HasLastInput says that its peer has ended its stream, and that some of that is unread.
+	HasLastInput bool
 	// Destroy ends this socket, and never a later one that has its addresses. Call it in the socket's network namespace.
 	Destroy func() error
 }
@@ -35,9 +37,9 @@ func (c *Conn) Pick(local, remote netip.AddrPort) (Victim, error) {
 	case err != nil || found.State == None:
 		return Victim{Destroy: func() error { return nil }}, err
 	case found.inode == 0:
-		return Victim{Destroy: func() error { return c.destroy(req) }}, nil
+		return Victim{HasLastInput: found.lastInput, Destroy: func() error { return c.destroy(req) }}, nil
 	}
-	return Victim{Cookie: found.soCookie(), UID: found.UID, Destroy: func() error { return c.destroyApart(req) }}, nil
+	return Victim{Cookie: found.soCookie(), UID: found.UID, HasLastInput: found.lastInput, Destroy: func() error { return c.destroyApart(req) }}, nil
 }
 
 // aim returns a request for just this socket. If that ends first, the 4-tuple

@@ -13,7 +13,7 @@ import (
 func TestAWatcherHearsOfASocketThatIsFreed(t *testing.T) {
 	netnstest.New(t).Do(func() error {
 		freed := make(chan uint64, 2)
-		w, err := sockdiag.WatchFreed(func(cookie uint64) { freed <- cookie })
+		w, err := sockdiag.WatchFreed(func(cookie uint64) { freed <- cookie }, func() {})
 		if err != nil {
 			return err
 		}

@@ -125,7 +125,7 @@ func (g *gate) ClosePort(port uint16) error       { defer g.lock()(); delete(g.p
 
 func (*gate) Unclosed() (map[uint64]uint16, error) { return nil, nil }
 func (*gate) NoteClosed(uint64) error              { return nil }
-func (*gate) GiveUpUnclosed() error                { return nil }
+func (*gate) GiveUpUnclosed() int                  { return 0 }
 
 func (*gate) DelayRefusals(time.Duration) error { return nil }
 

@@ -81,7 +81,8 @@ type SocketNotes interface {
 	NoteUnclosed(fd int, cookie uint64, port uint16) error
 	Unclosed() (ports map[uint64]uint16, err error)
 	NoteClosed(cookie uint64) error
-	GiveUpUnclosed() error
+	// GiveUpUnclosed ends the notes that may have outlived their sockets, and counts them.
+	GiveUpUnclosed() int
 }
 
 // Routes is the part of the gate that says where packets go. Only the loop uses it.

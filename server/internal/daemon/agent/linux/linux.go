@@ -118,7 +118,7 @@ func (m machine) Open(layout steering.Layout) (_ *host.Host, err error) {
 		return nil, err
 	}
 	opened = append(opened, reader)
-	freed := &freedWatcher{gate: gate}
+	freed := &freedWatcher{gate: gate, table: table}
 	opened = append(opened, freed)
 	if left, _ := gate.Unclosed(); gate.NotesSockets() || len(left) > 0 {
 		if err := freed.start(); err != nil {
