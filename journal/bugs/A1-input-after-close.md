@@ -42,3 +42,15 @@ We keep the output, since the reset still says that the input was not read. It i
 
 `TestInputIsNotAcknowledgedWhileAClosedConnectionDelivers` is expected to fail.
 Its last check failed once in 20 runs, and so found a race: a backlog's last flush sent the FIN though input was waiting. That flush now looks first.
+
+## A filter for the clients that read
+
+A later review said that the filter would serve every client that reads, and that only one which takes nothing need be treated otherwise. [That was built](../patches/A1-a-filter-that-lifts.patch). The filter goes on at `Close`, and comes off once the client has taken nothing for 2 s.
+
+| client | today | with that filter |
+|---|---|---|
+| sends a line, and reads at once | the line is acknowledged | it is not, so A1 does not show |
+| sends 16 MiB before it reads | gets all its output | gets it, 3 s later |
+| reads steadily for 6 s, pings once, and has a `TCP_USER_TIMEOUT` of 3 s | gets all its output | **its own TCP gives up after 4 s, and the rest of the output is lost** |
+
+The wrong guess was that a client which reads can wait for its acknowledgement. Every TCP gives up on bytes that go unacknowledged, at a time that the server cannot know. So the filter trades input that the reset already reports for output that was promised, and it was not kept.

@@ -34,3 +34,16 @@ When TCP has no memory, a `Write` that may neither wait nor fail needs a place t
 
 The tests of an orderly exit have run with widened buffers since the kernel began to keep backlogs. `TestAnOrderlyExitLosesNothingThoughTheKernelRefusesTheBacklog` runs them on a host that widens none: after a move, after an aborted one, and parked. Nothing is lost.
 An exit that does not wait for its listener's `Close` is a crash to the library, and on such a host it does lose what `net.Listen` would have sent.
+
+## The first two rules, built
+
+[A patch](../patches/V13b-a-write-that-tells-the-truth.patch) has both: a move is declined until the kernel has the whole `Write`, and a parked `Write` that the kernel refuses fails and resets its client. No `Write` then returns with bytes in the process, apart from a layer's last words and one that joins an earlier backlog.
+
+It failed as argued. On a host that widens no buffer, the first move of a download to a slow client was declined, with "the application has written too much that the client has not taken", and `TestAnOrderlyExitLosesNothingThoughTheKernelRefusesTheBacklog` did not finish. That breaks the promise that a connection with a shut window moves, and needs no crash.
+
+The agent as the keeper is still not built, and is the one fix left to try. It must settle these first.
+
+- A slow crowd is one of the two triggers, and has thousands of backlogs. A descriptor in the agent for each competes with the handoffs.
+- The agent's copy keeps a socket alive, so every close, move and eviction must take it back.
+- After the crash, the agent must work out from the socket's counters how much of the shared backlog had been sent.
+- Its own restart drops every copy, so the workers must give them again.

@@ -13,3 +13,6 @@
 **Cost.** In a shutdown, the edge resets the pairs that are left by then.
 
 **What failed (X45c).** The same limit for the proxy. Its host went down in 92 s, but a tester lost acknowledged messages whose backend was back after 105 s, so that was undone. Left to try: give up only the ends that it owes.
+
+**Passing the debt on.** A review proposed that a stopping proxy give what it owes to another. It does so already: the connection is kept until the backend has been told, and moves like any other. `TestAProxyThatStopsPassesWhatItOwesToAnother` now shows that.
+What is left of X45c is a proxy with no other to give to, and the last events of a WebSocket that has no connection, as after an `OPEN` that was answered too late. Nothing carries those to another process.

@@ -137,3 +137,20 @@ func TestAResetClientOfARouteThatStaysAwayHoldsNoDrain(t *testing.T) {
 	w.expectHeard("DISCONNECT  ada") // which is all that it was kept for
 	w.eventually(func() bool { return w.fleet.Count(w.there) == 0 })
 }
+
+func TestAProxyThatStopsPassesWhatItOwesToAnother(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, hold.Config{Timeout: patience, Outage: time.Hour})
+	c, _ := w.dialRaw()
+	dropped := w.takeBackendAway()
+	c.send("buy 100")
+	w.outlast(dropped)
+	stopped := make(chan error, 1)
+	go func() { _, err := w.proxies[0].Stop(w.ctx); stopped <- err }()
+	c.expectClose(1001, "")
+	w.move()
+	w.check(<-stopped)
+	w.first.Store(nil)
+	w.expectHeard("TEXT buy 100 ada")
+	w.expectHeard("CLOSE \x03\xe9 ada")
+}

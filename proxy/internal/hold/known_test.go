@@ -66,3 +66,30 @@ func TestAProxyStopsThoughItsBackendNeverReturns(t *testing.T) {
 		bug.Errorf("its client has gone, and it still waits for the backend")
 	}
 }
+
+// A backend that dies sends the same FIN as one that has finished.
+func TestAResponseWithNoLengthDoesNotPassForWholeIfItsBackendFailsInIt(t *testing.T) {
+	t.Parallel()
+	bug := testkit.KnownBug(t, "J1b")
+	w := newWorld(t, hold.Config{Timeout: patience})
+	w.intercept(func(out http.ResponseWriter, r *http.Request) bool {
+		if raw, _, err := http.NewResponseController(out).Hijack(); err == nil {
+			head := map[string]string{"/stream": "Grip-Hold: stream\r\nGrip-Channel: news\r\n"}[r.URL.Path]
+			_, _ = io.WriteString(raw, "HTTP/1.1 200 OK\r\n"+head+"\r\n1 of 2\n")
+			raw.Close()
+		}
+		return true
+	})
+	passed := w.get("/")
+	defer passed.Body.Close()
+	if got, err := io.ReadAll(passed.Body); err == nil {
+		bug.Errorf("a response ended cleanly after %q", got)
+	}
+	stream := w.get("/stream")
+	defer stream.Body.Close()
+	w.publish("news", "later")
+	got := make([]byte, len("1 of 2\nlater\n"))
+	if _, err := io.ReadFull(stream.Body, got); err == nil {
+		bug.Errorf("a stream went on behind the gap: %q", got)
+	}
+}
