@@ -11,7 +11,7 @@ import (
 // EncodeQuestions is the inverse of [DecodeQuestions].
 func EncodeQuestions(source steering.Peer, q handoff.Questions) *ArrivalsRequest {
 	return &ArrivalsRequest{
-		Addr: source.Addr.AsSlice(), Incarnation: source.Incarnation, Workers: q.Workers,
+		Addr: source.Addr.AsSlice(), Incarnation: source.Incarnation, Workers: q.Workers, ReadsFindings: true,
 		Questions: each(q.Handoffs, func(h handoff.Question) *Question {
 			return &Question{Handoff: uint64(h.ID), Flows: each(h.Flows, encodeFlow)}
 		}),

@@ -773,8 +773,9 @@ type ArrivalsRequest struct {
 	Addr          []byte                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"` // of the source
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Questions     []*Question            `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
-	Workers       bool                   `protobuf:"varint,4,opt,name=workers,proto3" json:"workers,omitempty"` // it wants them listed
-	Routine       bool                   `protobuf:"varint,5,opt,name=routine,proto3" json:"routine,omitempty"` // no operation is about to end, so the workers need not be polled first
+	Workers       bool                   `protobuf:"varint,4,opt,name=workers,proto3" json:"workers,omitempty"`                                  // it wants them listed
+	Routine       bool                   `protobuf:"varint,5,opt,name=routine,proto3" json:"routine,omitempty"`                                  // no operation is about to end, so the workers need not be polled first
+	ReadsFindings bool                   `protobuf:"varint,6,opt,name=reads_findings,json=readsFindings,proto3" json:"reads_findings,omitempty"` // so it has no use for ArrivalsReport.resuming, which workers must look at every socket to count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +841,13 @@ func (x *ArrivalsRequest) GetWorkers() bool {
 func (x *ArrivalsRequest) GetRoutine() bool {
 	if x != nil {
 		return x.Routine
+	}
+	return false
+}
+
+func (x *ArrivalsRequest) GetReadsFindings() bool {
+	if x != nil {
+		return x.ReadsFindings
 	}
 	return false
 }
@@ -2696,13 +2704,14 @@ const file_relay_proto_rawDesc = "" +
 	"\bchecking\x18\x04 \x01(\bR\bchecking\x12\x1a\n" +
 	"\bunserved\x18\x05 \x01(\rR\bunserved\x12\x1d\n" +
 	"\n" +
-	"no_backend\x18\x06 \x01(\bR\tnoBackend\"\xb0\x01\n" +
+	"no_backend\x18\x06 \x01(\bR\tnoBackend\"\xd7\x01\n" +
 	"\x0fArrivalsRequest\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\fR\x04addr\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x123\n" +
 	"\tquestions\x18\x03 \x03(\v2\x15.relay.fleet.QuestionR\tquestions\x12\x18\n" +
 	"\aworkers\x18\x04 \x01(\bR\aworkers\x12\x18\n" +
-	"\aroutine\x18\x05 \x01(\bR\aroutine\":\n" +
+	"\aroutine\x18\x05 \x01(\bR\aroutine\x12%\n" +
+	"\x0ereads_findings\x18\x06 \x01(\bR\rreadsFindings\":\n" +
 	"\bQuestion\x12\x18\n" +
 	"\ahandoff\x18\x01 \x01(\x06R\ahandoff\x12\x14\n" +
 	"\x05flows\x18\x02 \x03(\fR\x05flows\"\xe1\x02\n" +

@@ -50,6 +50,7 @@ func (b *barrier) passedBy(w *worker) bool {
 // An Inquiry is an event that asks every worker which sockets it would not yield. The Node fills it in as they answer.
 type Inquiry struct {
 	StayedFor  time.Duration // as in Poll
+	Bare       bool          // it wants only their answers, and no list
 	Kept       map[SocketID]reason.Reason
 	Resuming   int
 	Delivering map[steering.Flow]bool // as in Answered
@@ -58,7 +59,7 @@ type Inquiry struct {
 
 func (q *Inquiry) apply(n *Node) {
 	q.Kept, q.Delivering = map[SocketID]reason.Reason{}, map[steering.Flow]bool{}
-	q.barrier = barrier{poll: Poll{ListKept: true, StayedFor: q.StayedFor}, heard: func(a Answered) {
+	q.barrier = barrier{poll: Poll{ListKept: !q.Bare, StayedFor: q.StayedFor}, heard: func(a Answered) {
 		maps.Copy(q.Kept, a.Kept)
 		q.Resuming += a.Resuming
 		for _, socket := range a.Delivering {

@@ -22,7 +22,7 @@ func (s *server) Arrivals(ctx context.Context, r *wire.ArrivalsRequest) (*wire.A
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	q := &handoff.Inquiry{StayedFor: time.Hour} // those that stay are of no interest
+	q := &handoff.Inquiry{StayedFor: time.Hour, Bare: r.GetReadsFindings()} // those that stay are of no interest
 	if !r.GetRoutine() {
 		s.mail.post(q)
 		s.mail.await(ctx, probeTimeout/2, func(*loop) bool { return len(q.Unheard()) == 0 })

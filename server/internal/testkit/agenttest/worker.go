@@ -22,6 +22,7 @@ type Worker struct {
 	conns     map[uint64]*conn // by cookie
 	policy    Policy
 	lastYield *wl.Yield
+	listings  int
 }
 
 // A Policy says how a Worker misbehaves. The zero Policy does all that is asked.
@@ -72,6 +73,9 @@ func (w *Worker) Pin() {
 
 // LastYield returns the agent's last request for a socket, if it has made any.
 func (w *Worker) LastYield() *wl.Yield { defer w.lock()(); return w.lastYield }
+
+// Listings counts the polls for which a worker has to look at all its sockets.
+func (w *Worker) Listings() int { defer w.lock()(); return w.listings }
 
 // ReachBackends has the worker say whether it reaches any backend.
 func (w *Worker) ReachBackends(reaches bool) {
@@ -185,6 +189,9 @@ func (w *Worker) hear(m *wl.Message, fd int) {
 }
 
 func (w *Worker) yield(y *wl.Yield) {
+	if y.ListKept && len(y.Arrived) == 0 {
+		w.listings++
+	}
 	if y.Socket == 0 && w.policy.Delay > 0 {
 		time.AfterFunc(w.policy.Delay, func() { defer w.lock()(); w.decline(y.Handoff, 0, "no such socket") })
 		return
