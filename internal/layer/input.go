@@ -25,7 +25,7 @@ type smallBuffer [640]byte
 var smallBuffers = sync.Pool{New: func() any { return new(smallBuffer) }}
 
 // Input reads ahead for a parser. An idle connection holds no Buffer: it waits for the start of
-// a record or frame in a small one, and if it is parked it has not even that. It must not be copied.
+// a record or frame in a small one, and once a read has found nothing it has not even that. It must not be copied.
 type Input struct {
 	data     []byte // read and not yet taken; its capacity runs to the end of its array
 	borrowed *Buffer
@@ -60,6 +60,10 @@ func (in *Input) Fill(r io.Reader, n int) error {
 			in.shrink()
 		}
 		if err != nil && len(in.data) < n {
+			if len(in.data) == 0 {
+				in.data = nil
+				in.returnSmall()
+			}
 			return err
 		}
 	}
@@ -80,7 +84,12 @@ func (in *Input) moveToBuffer() {
 	if in.borrowed == nil {
 		in.borrowed = Borrow()
 	}
-	if in.data = append(in.borrowed[:0], in.data...); in.small != nil {
+	in.data = append(in.borrowed[:0], in.data...)
+	in.returnSmall()
+}
+
+func (in *Input) returnSmall() {
+	if in.small != nil {
 		smallBuffers.Put(in.small)
 		in.small = nil
 	}

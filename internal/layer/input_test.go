@@ -30,3 +30,15 @@ func TestAParkedInputLosesNothingAndIsEmptyHandedWhenIdle(t *testing.T) {
 		t.Fatal("it has kept a buffer")
 	}
 }
+
+// A layer above TLS is not told that its connection is parked.
+func TestAnInputWhoseReadFindsNothingKeepsNoBuffer(t *testing.T) {
+	var in Input
+	arrived := bytes.NewBufferString("ab")
+	if in.Fill(arrived, 3) == nil || string(in.Take(2)) != "ab" {
+		t.Fatal("a read that failed has lost input")
+	}
+	if in.Fill(arrived, 1) == nil || in.borrowed != nil || in.small != nil {
+		t.Fatal("it has kept a buffer")
+	}
+}
