@@ -20,7 +20,7 @@ var longAgo, never = time.Unix(1, 0), time.Time{}
 type direction struct {
 	*way
 	socket  *socket
-	attempt func(uintptr) bool // d.try, bound once so that poll allocates nothing
+	attempt func(uintptr) bool // d.try, bound at the first poll, which a parked conn may never need
 
 	step     func(*socket) bool
 	deadline *time.Time    // the waiter's, or &longAgo; nil if there is no waiter
@@ -39,7 +39,7 @@ var (
 	wayOut = way{syscall.RawConn.Write, (*os.File).SetWriteDeadline}
 )
 
-func (d *direction) init(s *socket, w *way) { d.socket, d.way, d.attempt = s, w, d.try }
+func (d *direction) init(s *socket, w *way) { d.socket, d.way = s, w }
 
 // take reports whether poll may be called. If not, it has waited for the last
 // waiter to leave, which was a spent conn or a background flush, and the caller
@@ -62,7 +62,9 @@ func (d *direction) idle() bool { return d.deadline == nil && d.takers == 0 }
 // true or the deadline passes. It also returns nil if it is interrupted, and
 // step is never called after that. It releases the socket's lock while it waits.
 func (d *direction) poll(deadline *time.Time, step func(*socket) bool) error {
-	d.deadline, d.step = deadline, step
+	if d.deadline, d.step = deadline, step; d.attempt == nil {
+		d.attempt = d.try
+	}
 	d.socket.prepareToWait()
 	d.arm()
 	d.socket.mu.Unlock()

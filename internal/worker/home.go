@@ -177,14 +177,15 @@ func (s *socket) closeIfLeft() {
 // The rest is part of [Base].
 
 func (c *Conn) Withhold() (closing <-chan struct{}, release func()) {
-	add := func(n int8) {
-		_ = c.do("withhold", func(s *socket) {
-			c.withheld += n
-			s.review()
-		})
-	}
-	add(1)
-	return c.socket.listener.closing.Done(), func() { add(-1) }
+	c.withhold(1)
+	return c.socket.listener.closing.Done(), func() { c.withhold(-1) }
+}
+
+func (c *Conn) withhold(more int8) {
+	_ = c.do("withhold", func(s *socket) {
+		c.withheld += more
+		s.review()
+	})
 }
 
 func (c *Conn) Unclaim() { _ = c.do("handoff", func(s *socket) { s.resumed = false }) }
