@@ -4,6 +4,7 @@ package worker
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,9 +45,19 @@ func (q *closeQueue) add(all []descriptor) {
 }
 
 func (q *closeQueue) closeInLull() {
-	for !q.putOff() {
+	for sorted := false; !q.putOff(); sorted = true {
+		if !sorted {
+			q.sort()
+		}
 		q.close(64)
 	}
+}
+
+// sort has neighbours in the kernel's memory closed together, since sockets are made in about the order of their descriptors.
+func (q *closeQueue) sort() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	slices.SortFunc(q.waiting, func(a, b descriptor) int { return a.fd - b.fd })
 }
 
 // putOff reports whether closeInLull has no more to do for now.
