@@ -27,6 +27,12 @@ type Subscriber struct {
 	live    bool            // messages are queued as they arrive
 	full    bool            // it waits for room in its queue
 	offered uint64          // nothing up to this message remains to be queued
+
+	// Most subscribers have no more topics than this. Each object of its own would be a miss for a delivery, and work for the collector.
+	room struct {
+		subs [2]*subscription
+		each [2]subscription
+	}
 }
 
 // A subscription wants the messages of its topic in (after, until].
@@ -55,7 +61,8 @@ func (sub *subscription) offer(m *message) {
 // one subscriber after another on a few goroutines, so write must not wait. If
 // write leaves messages untaken, it is not called for them again.
 func (h *Hub) NewSubscriber(positions []Position, write func()) *Subscriber {
-	s := &Subscriber{hub: h, write: write, subs: make([]*subscription, 0, len(positions))}
+	s := &Subscriber{hub: h, write: write}
+	s.subs = slices.Grow(s.room.subs[:0], len(positions))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for i, p := range positions {
@@ -175,7 +182,8 @@ func (s *Subscriber) cursor() uint64 {
 
 func (s *Subscriber) insert(p Position) {
 	if i, found := s.find(p.Topic); !found {
-		sub := &subscription{owner: s, topic: s.hub.topic(p.Topic), after: p.After, until: unknown}
+		sub := s.unused()
+		*sub = subscription{owner: s, topic: s.hub.topic(p.Topic), after: p.After, until: unknown}
 		if p.Mark == lostMark {
 			s.fail(logLost)
 		} else if p.Mark != (Mark{}) && !s.hub.covers(p.Mark) {
@@ -186,9 +194,19 @@ func (s *Subscriber) insert(p Position) {
 	}
 }
 
+func (s *Subscriber) unused() *subscription {
+	for i := range s.room.each {
+		if sub := &s.room.each[i]; sub.topic == nil {
+			return sub
+		}
+	}
+	return new(subscription)
+}
+
 func (s *Subscriber) unlist(sub *subscription) {
 	sub.topic.unlist(sub)
 	s.hub.tidy(sub.topic)
+	sub.topic = nil
 }
 
 func (s *Subscriber) find(topic string) (int, bool) {

@@ -14,6 +14,7 @@ const unknown = math.MaxUint64
 type topic struct {
 	name string
 	subs []*subscription
+	only [1]*subscription // the array of subs, until a second comes
 
 	from  uint64 // log has every message after this one; unknown until the router has answered
 	log   []*message
@@ -27,7 +28,7 @@ func (h *Hub) topic(name string) *topic {
 	t := h.topics[name]
 	if t == nil {
 		t = &topic{name: name, from: unknown, asked: unknown}
-		h.topics[name] = t
+		t.subs, h.topics[name] = t.only[:0], t
 	}
 	return t
 }
@@ -42,7 +43,7 @@ func (h *Hub) tidy(t *topic) {
 }
 
 func (t *topic) forget() {
-	*t = topic{name: t.name, subs: t.subs, from: unknown, asked: unknown}
+	*t = topic{name: t.name, subs: t.subs, only: t.only, from: unknown, asked: unknown}
 }
 
 func (t *topic) deliver(m *message, missed bool) {
@@ -88,7 +89,9 @@ func (t *topic) after(seq uint64) []*message {
 }
 
 func (t *topic) list(sub *subscription) {
-	sub.index, t.subs = len(t.subs), append(t.subs, sub)
+	if sub.index, t.subs = len(t.subs), append(t.subs, sub); sub.index == 1 {
+		t.only[0] = nil // or that subscriber would never be collected
+	}
 }
 
 func (t *topic) unlist(sub *subscription) {
