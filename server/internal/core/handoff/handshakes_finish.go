@@ -146,7 +146,7 @@ func (n *Node) finish(e *entry, seen KernelState) {
 	}
 	t := &target{
 		Node: n, id: n.newID(), peer: steering.Peer{Addr: n.self.Addr}, slot: slot, scope: &stragglers{},
-		parts: []*bucket{e.bucket}, state: restoring, deadline: n.now + maxAdoptTime + n.leeway,
+		parts: []*bucket{e.bucket}, state: restoring, askedAt: n.now, deadline: n.now + maxAdoptTime + n.leeway,
 	}
 	t.arriving = loans{{Loan: Loan{Handoff: t.id}, members: members{e}, entry: e, report: Opened{Flow: e.flow}}}
 	n.targets = append(n.targets, t)

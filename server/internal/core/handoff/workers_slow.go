@@ -8,11 +8,13 @@ import (
 // A worker that misses adoptTimeout may be slow or stopped. Waiting longer for a
 // stopped one would only freeze its clients for longer. So a worker earns more
 // time by answering late, and only a second attempt grants it, since a first
-// one has other services' connections in it too.
+// one has other services' connections in it too. On a busy host the agent is
+// slow as well, so the time runs from the Prepare, as the deadline does.
 
 const (
-	// maxAdoptTime is the slowest answer that is worth waiting for.
-	maxAdoptTime = 2 * time.Second
+	// maxAdoptTime is the most that one late answer earns, since its worker may only have been paused.
+	// Each further one can double that, up to maxExtra. An answer that is slower still earns nothing.
+	maxAdoptTime, maxExtra = 2 * time.Second, 4 * maxAdoptTime
 	// slowFor is how long a late answer is remembered.
 	slowFor = time.Minute
 )
@@ -32,14 +34,16 @@ type slowness struct {
 type overdue struct {
 	handoff ID
 	askedAt time.Duration
+	mayEarn time.Duration
 }
 
-// missed notes the loans whose Adopt, sent at askedAt, has not been answered.
+// missed notes the loans whose Adopt has not been answered in the time since askedAt.
 func (n *Node) missed(ls loans, askedAt time.Duration) {
 	for _, l := range ls {
 		if w := n.worker(l.Worker); w != nil && !l.answered {
-			s, o := &w.slowness, overdue{l.Handoff, askedAt}
-			s.overdue = slices.DeleteFunc(s.overdue, func(old overdue) bool { return old == o || n.now-old.askedAt > maxAdoptTime })
+			s := &w.slowness
+			o := overdue{l.Handoff, askedAt, min(max(2*s.need(n.now), maxAdoptTime), maxExtra)}
+			s.overdue = slices.DeleteFunc(s.overdue, func(old overdue) bool { return old == o || n.now-old.askedAt > maxExtra })
 			s.overdue, s.silentUntil = append(s.overdue, o), n.now+slowFor
 		}
 	}
@@ -48,8 +52,9 @@ func (n *Node) missed(ls loans, askedAt time.Duration) {
 func (s *slowness) answered(handoff ID, now time.Duration) {
 	s.silentUntil, s.answeringUntil = 0, now+yieldTimeout/2
 	for _, o := range s.overdue {
-		if took := now - o.askedAt; o.handoff == handoff && took <= maxAdoptTime {
-			s.needs, s.until = max(s.need(now), took), now+slowFor
+		if took := now - o.askedAt; o.handoff == handoff && took <= maxExtra {
+			// With just what it took, every other attempt on a busy host would be late again.
+			s.needs, s.until = max(s.need(now), min(2*took, o.mayEarn)), now+slowFor
 		}
 	}
 }

@@ -80,12 +80,14 @@ func (g *slowTarget) Handoff(buckets []steering.Bucket, patience int) handoff.De
 	return handoff.Decided{Outcome: handoff.Committed}
 }
 
-// drain is already late, and so has many lanes.
-func (g *slowTarget) drain(ctx context.Context) (time.Duration, error) {
+func (g *slowTarget) drain(ctx context.Context) (time.Duration, error) { return g.drainBy(ctx, g) }
+
+// drainBy is already late, and so has many lanes.
+func (g *slowTarget) drainBy(ctx context.Context, gateway Gateway) (time.Duration, error) {
 	for b := range steering.Bucket(600) {
 		g.loads = append(g.loads, steering.Load{Bucket: b, Conns: 1})
 	}
-	op, begun := &Operation{gateway: g, isDrain: true, record: placement.Record{}, credit: credit{waived: true}}, time.Now()
+	op, begun := &Operation{gateway: gateway, isDrain: true, record: placement.Record{}, credit: credit{waived: true}}, time.Now()
 	op.logStart(slog.New(slog.DiscardHandler))
 	err := op.empty(ctx, pace.FlatOut(begun.Add(-time.Minute), 0, len(g.loads)))
 	return time.Since(begun), err
@@ -96,6 +98,30 @@ func TestADrainDoesNotSwampASlowTarget(t *testing.T) {
 		g := &slowTarget{each: 1200 * time.Millisecond}
 		if took, err := g.drain(t.Context()); err != nil || g.aborts > 100 {
 			t.Errorf("after %v and %d aborts: %v", took, g.aborts, err)
+		}
+	})
+}
+
+// A lateTarget takes so long to answer an offer, and is quick after that.
+type lateTarget struct {
+	*slowTarget
+	answersIn time.Duration
+}
+
+func (g lateTarget) Handoff(buckets []steering.Bucket, patience int) handoff.Decided {
+	if timeout := 500 * time.Millisecond << patience; timeout < g.answersIn {
+		time.Sleep(timeout)
+		return handoff.Decided{Outcome: handoff.Refused, Reason: reason.Timeout.Because("the target did not answer the offer")}
+	}
+	time.Sleep(g.answersIn)
+	return g.slowTarget.Handoff(buckets, patience)
+}
+
+func TestADrainWaitsLongerForATargetThatAnswersOffersLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &slowTarget{}
+		if took, err := g.drainBy(t.Context(), lateTarget{g, 1500 * time.Millisecond}); err != nil {
+			t.Errorf("after %v: %v", took, err)
 		}
 	})
 }
