@@ -2,9 +2,11 @@ package crash
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/reason"
 	"github.com/tidewater/relay/server/internal/ops/admin"
 	"github.com/tidewater/relay/server/internal/testkit/sabotage"
 )
@@ -28,8 +30,14 @@ func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 			s := newStageWithGrace(t, 3, 10*time.Minute)
 			conns := s.Connect(24)
 			var err error
+			var last admin.Progress
 			var done <-chan struct{}
-			begin := func() { done = s.inBackground(func(ctx context.Context) error { err = s.startDrain(ctx); return nil }) }
+			begin := func() {
+				done = s.inBackground(func(ctx context.Context) error {
+					err = s.admin.Drain(ctx, s.source, 0, func(p admin.Progress) { last = p })
+					return nil
+				})
+			}
 			lift := func() {}
 			if c.stragglers { // every bucket goes first, or the trap could spring on a handoff that carries nobody
 				atSource := s.set(s.source, sabotage.Order{Lose: "yield"})
@@ -54,7 +62,14 @@ func TestADrainGoesRoundATargetThatStaysAway(t *testing.T) {
 				s.Do("cut", s.target)
 			}
 			<-done
-			s.Check(err)
+			t.Logf("%d connections are unconfirmed", last.Unconfirmed)
+			if last.Unconfirmed > 0 && !c.cut { // that is no success, but the source is as safe to power off
+				if !reason.Unreachable.In(err) || !strings.Contains(err.Error(), "have moved to "+s.target+", which has not said") {
+					t.Fatalf("%d connections wait for an agent, and the drain says: %v", last.Unconfirmed, err)
+				}
+			} else {
+				s.Check(err)
+			}
 
 			s.Do("kill", s.source)
 			if n := s.Unserved(40, 15*time.Second); n > 0 {

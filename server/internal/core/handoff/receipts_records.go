@@ -27,13 +27,13 @@ type record struct {
 	retirees    []*worker // that gave some of them
 	at, askAt   time.Duration
 
-	acknowledged bool
-	forgotten    bool // by its target
-	takenUp      bool
-	takenUpAt    time.Duration
-	ended        int
-	counts       []Count // of the last finding
-	over         bool
+	hostFailed bool // its target's, which no move answers for
+	forgotten  bool // by its target
+	takenUp    bool
+	takenUpAt  time.Duration
+	ended      int
+	counts     []Count // of the last finding
+	over       bool
 
 	told      bool // its retirees have been
 	toldEnded int
@@ -85,12 +85,6 @@ func (n *Node) recordOf(target netip.Addr, id ID) (*account, *record) {
 		}
 	}
 	return nil, nil
-}
-
-func (s *source) noteAck() {
-	if _, r := s.recordOf(s.peer.Addr, s.id); r != nil {
-		r.acknowledged = true
-	}
 }
 
 func (n *Node) received(m Message, receipt Receipt) {
@@ -162,7 +156,7 @@ func (e Stated) apply(n *Node) {
 			if e.Incarnation == 0 {
 				n.judgeByReceipt(a, r)
 			} else if r.incarnation != e.Incarnation && r.incarnation != 0 {
-				r.acknowledged, r.over = false, true // its host has failed, which no move answers for
+				r.hostFailed, r.over = true, true
 			}
 		}
 		n.closeRecords(a)
@@ -276,7 +270,7 @@ func (n *Node) closeRecords(a *account) {
 			return false // a receipt must not overtake the verdicts
 		}
 		if n.tellRetirees(a, r); r.over && !r.takenUp {
-			if a.unconfirmed += r.conns; r.acknowledged {
+			if a.unconfirmed += r.conns; !r.hostFailed && !n.isDown(a.target) {
 				a.owed += r.conns
 			}
 		}

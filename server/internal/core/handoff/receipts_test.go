@@ -100,7 +100,7 @@ func TestASourceKeepsAnAccountOfItsReceipts(t *testing.T) {
 	expect("committed", Account{Window: Window{Awaited: 1}, Unconfirmed: 1, Unanswered: 1})
 	hear(n, 7, Ack{})
 	n.Step(ReceiptTimeout, Tick{})
-	expect("overdue", Account{Unconfirmed: 1, Owed: 1, Unanswered: 1})
+	expect("overdue", Account{Unconfirmed: 1, Unanswered: 1})
 	hear(n, 7, Receipt{Served: 1})
 	hear(n, 7, Receipt{Served: 1})
 	expect("served", Account{Window: Window{Served: 1}, Watched: 1, OnTrial: 1})
@@ -199,5 +199,13 @@ func TestARetiringWorkerStopsFeedingOneThatCutsMostClientsOff(t *testing.T) {
 		if kept := n.worker(1).conns; lost == 0 || lost > c.mostLost || reported != lost || kept < c.kept || c.kept == 0 && kept > 0 {
 			t.Errorf("%s: it has kept %d and lost %d, and was told of %d", name, kept, lost, reported)
 		}
+	}
+}
+
+func TestATargetOwesAnAnswerForACommitThatItNeverAcknowledged(t *testing.T) {
+	n := depart(t, Admit{Handoff: 7})
+	n.Step(receiptMemory+time.Second, Tick{})
+	if got := n.Accounts()[there.Addr]; got.Unanswered != 1 {
+		t.Errorf("once the record is forgotten, its account is %+v", got)
 	}
 }

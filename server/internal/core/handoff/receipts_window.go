@@ -38,8 +38,7 @@ type Account struct {
 	Ended       int
 	Why         reason.Reason // they ended
 	Unconfirmed int           // nothing says what became of them, so far
-	Owed        int           // those of them that the target has acknowledged
-	Unanswered  int           // those of them that it must account for, if it can be asked
+	Unanswered  int           // those of them that it must account for, unless its host is down
 }
 
 // Room is the Window's, but none during a trial.
@@ -88,14 +87,11 @@ func (a *account) widen(now time.Duration, served int) {
 func (a *account) distrust() { a.served, a.proven, a.watched, a.dropped = 0, false, 0, 0 }
 
 func (a *account) summary(now time.Duration) Account {
-	out := Account{Window: Window{Served: a.served}, Ended: a.ended, Why: a.why, Unconfirmed: a.unconfirmed, Owed: a.owed, Unanswered: a.owed}
+	out := Account{Window: Window{Served: a.served}, Ended: a.ended, Why: a.why, Unconfirmed: a.unconfirmed, Unanswered: a.owed}
 	for _, r := range a.records {
 		switch {
 		case !r.takenUp:
 			out.Unconfirmed, out.Unanswered = out.Unconfirmed+r.conns, out.Unanswered+r.conns
-			if r.acknowledged {
-				out.Owed += r.conns
-			}
 			if now < r.at+ReceiptTimeout {
 				out.Awaited += r.conns
 			}

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -35,5 +36,21 @@ func TestAStoppedWorkerIsNamedThoughAHandoffIsOpen(t *testing.T) {
 	}
 	if !named(map[steering.Slot]steering.Record{1: {Phase: steering.Committed, ID: 1, Peer: owner}}) {
 		t.Error("a drain that failed now would not name the worker")
+	}
+}
+
+func TestANewAgentIsStillCheckingAPortWhoseWorkerHasYetToLink(t *testing.T) {
+	l := &loop{table: oneWorker{}}
+	l.node, _ = handoff.Recover(handoff.Config{Layout: steering.Layout{Buckets: 1}}, 0, handoff.Leftovers{})
+	mail := newMailbox(t.Context())
+	checking := func() bool {
+		go func() { (<-mail.inbox).run(l) }()
+		return mail.knownFitness([]handoff.Demand{{Port: 7000}}).Checking
+	}
+	if !checking() {
+		t.Error("it says at once that it lacks the port")
+	}
+	if l.node.Step(time.Minute, handoff.Tick{}); checking() {
+		t.Error("a worker that never links slows every drain")
 	}
 }

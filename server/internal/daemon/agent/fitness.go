@@ -22,7 +22,12 @@ func (m mailbox) fitness(services []handoff.Demand) handoff.Fitness {
 
 // knownFitness polls none. Those that have answered would only seem to be checking again.
 func (m mailbox) knownFitness(services []handoff.Demand) handoff.Fitness {
-	return call(m, func(l *loop) handoff.Fitness { return l.node.Fitness(services) })
+	return call(m, func(l *loop) handoff.Fitness {
+		f := l.node.Fitness(services)
+		// What a new agent lacks may be a worker that has yet to link to it.
+		f.Checking = f.Checking || f.Unserved > 0 && l.node.JustStarted() && len(l.absentWorkers(l.node.Unlinked)) > 0
+		return f
+	})
 }
 
 // awaitFitness polls them once, and gives them time to answer.

@@ -22,12 +22,19 @@ type mutedGateway struct {
 	until                        time.Time
 	worker, off                  bool // only its worker is silent; its host is found to be off in the end
 	then                         Arrivals
-	owed                         int // connections that it has acknowledged, and sent no receipt for
+	owed                         int // connections that have no receipt until then
 	unanswered, onTrial, watched int
 }
 
 func (g mutedGateway) Accounts() map[netip.Addr]handoff.Account {
-	return map[netip.Addr]handoff.Account{{}: {Owed: g.owed, Unanswered: g.unanswered, OnTrial: g.onTrial, Watched: g.watched}}
+	return map[netip.Addr]handoff.Account{{}: {Unanswered: g.missing(), OnTrial: g.onTrial, Watched: g.watched}}
+}
+
+func (g mutedGateway) missing() int {
+	if time.Now().After(g.until) && !g.off {
+		return g.unanswered
+	}
+	return g.unanswered + g.owed
 }
 
 func (g mutedGateway) Known() []fleet.Gateway {
@@ -55,9 +62,10 @@ func TestADrainDoesNotTakeATargetsSilenceForSuccess(t *testing.T) {
 		want    reason.Code
 	}{
 		"its worker stays away":                     {mutedGateway{worker: true}, time.Hour, reason.NoWorker},
-		"its agent returns, and knows nothing":      {mutedGateway{owed: 1, unanswered: 1}, 5 * time.Second, reason.NoWorker},
+		"its agent returns, and knows nothing":      {mutedGateway{unanswered: 1}, 5 * time.Second, reason.NoWorker},
 		"its agent returns":                         {mutedGateway{owed: 1}, 5 * time.Second, reason.None},
 		"it returns with a loss":                    {mutedGateway{then: Arrivals{CutOff: reason.CutOff.Because("a panic")}}, 5 * time.Second, reason.CutOff},
+		"its agent stays away from before a commit": {mutedGateway{unanswered: 8}, time.Hour, reason.Unreachable},
 		"its host is off":                           {mutedGateway{off: true, owed: 1}, 3 * time.Second, reason.None},
 		"its agent stays away, and owes no receipt": {mutedGateway{}, time.Hour, reason.None},
 	} {

@@ -84,7 +84,7 @@ type Operation struct {
 	handshakes  atomic.Int64       // likewise
 
 	partial  map[steering.Peer]reason.Reason // what the targets of this round lack; only its own goroutine uses this
-	unserved []reason.Reason                 // what those lacked that have taken buckets; likewise
+	unserved map[steering.Peer]reason.Reason // what those lacked that have taken buckets; likewise
 
 	mu             sync.Mutex
 	evictTerms     evictTerms

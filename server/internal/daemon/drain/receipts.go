@@ -140,11 +140,11 @@ func cutOffAt(g fleet.Gateway, why reason.Reason) error {
 	return reason.CutOff.Becausef("it was stopped after connections ended as they arrived on %s. Their clients were cut off: %v; %s", g.Name, why, remedyForCutOff)
 }
 
-// noReceipt is for a target that is up, and cannot be asked. It fails if that took connections and never said what became of them.
+// noReceipt is for a target that is up, and cannot be asked. It fails if that was given connections and never said what became of them.
 func (op *Operation) noReceipt(g fleet.Gateway) error {
-	if owed := op.gateway.Accounts()[g.Addr].Owed; owed > 0 {
-		return fmt.Errorf("%d connections have moved to %s, which has not said that it serves them: %w", owed, g.Name,
-			reason.Unreachable.Because("its agent does not answer; start that, and look in its servers' logs"))
+	if conns := op.gateway.Accounts()[g.Addr].Unanswered; conns > 0 {
+		return fmt.Errorf("%d connections have moved to %s, which has not said that it serves them: %w", conns, g.Name,
+			reason.Unreachable.Because("its agent does not answer, and they may be waiting for it; start that, and look in its servers' logs"))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -26,12 +27,44 @@ func unserved(reasons []reason.Reason) error {
 	return fmt.Errorf("%w (%w); %s", errUnserved, reason.NoWorker.Because(summary(reasons)), remedyForUnserved)
 }
 
-// checkServed fails if the drain has had to give buckets to a gateway that lacks a port.
-func (op *Operation) checkServed() error {
+// checkServed fails if the drain has had to give buckets to a gateway that lacks a port. It asks
+// again, since that one's server or agent may only have been restarting. Without an answer, the last one stands.
+func (op *Operation) checkServed(ctx context.Context) error {
 	if len(op.unserved) == 0 {
 		return nil
 	}
-	return reason.NoWorker.Becausef("it is empty, but no target could serve every port, so some clients now fail (%s); put that server right", summary(op.unserved))
+	patience := probePatience
+	if op.limit() > 0 {
+		patience = min(patience, op.timeLeft()/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	peers := slices.SortedFunc(maps.Keys(op.unserved), func(a, b steering.Peer) int { return a.Addr.Compare(b.Addr) })
+	lacks := make([]reason.Reason, len(peers))
+	var probing sync.WaitGroup
+	for i, p := range peers {
+		probing.Go(func() {
+			g := fleet.Gateway{Peer: p}
+			if t, err := op.gateway.Probe(ctx, g); err != nil || op.awaitWorkers(ctx, g, t).Unserved > 0 {
+				lacks[i] = op.unserved[p]
+			}
+		})
+	}
+	probing.Wait()
+	if lacks = slices.DeleteFunc(lacks, func(why reason.Reason) bool { return !why.Given() }); len(lacks) == 0 {
+		return nil
+	}
+	return reason.NoWorker.Becausef("it is empty, but no target could serve every port, so some clients now fail (%s); put that server right", summary(lacks))
+}
+
+// noteTaken is for a target that has taken buckets.
+func (op *Operation) noteTaken(target steering.Peer) {
+	if why, lacks := op.partial[target]; lacks {
+		if op.unserved == nil {
+			op.unserved = map[steering.Peer]reason.Reason{}
+		}
+		op.unserved[target] = why
+	}
 }
 
 // dropPartial takes the targets that lack a port out of s, and says what each lacks.
