@@ -81,7 +81,14 @@ func (c *connection) trust(said claim) *clientv3.Client {
 func (c *connection) ask(ctx context.Context, member *clientv3.Client, claims chan<- claim) {
 	said := claim{member: member}
 	said.err = withCause(ctx, func(ctx context.Context) error {
-		resp, err := member.Txn(ctx).Then(clientv3.OpGet(generationKey)).Commit() // a read needs a majority
+		reads := []clientv3.Op{clientv3.OpGet(generationKey)}
+		if key := c.rotten.Load(); key != nil {
+			reads = append(reads, clientv3.OpGet(*key))
+		}
+		resp, err := member.Txn(ctx).Then(reads...).Commit() // a read needs a majority
+		if err == nil && len(c.members) > 1 && c.checkAnswers(resp.Responses) != nil {
+			sleep(ctx, requestTimeout/4) // the others come first, but its other records are better than none
+		}
 		if err == nil {
 			said.cluster, said.holdsFleet = resp.Header.ClusterId, resp.Responses[0].GetResponseRange().GetCount() > 0
 		}

@@ -51,6 +51,7 @@ type connection struct {
 	trusted  atomic.Pointer[clientv3.Client]
 	latest   atomic.Pointer[mark]       // that any answer has shown
 	doubted  atomic.Pointer[Generation] // it has gone back in time, and the door has yet to discard it
+	rotten   atomic.Pointer[string]     // the key of the last record that did not match its checksum
 	listed   atomic.Pointer[listing]
 	inquired atomic.Pointer[inquiry]
 	answered atomic.Pointer[time.Time]

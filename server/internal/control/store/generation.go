@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -109,13 +111,17 @@ func (s *Store) commit(ctx context.Context, conditions []clientv3.Cmp, ops []cli
 	if s.logged {
 		otherwise = []clientv3.Op{get, clientv3.OpDelete(neverKey), count} // which a full store allows
 	}
-	err = s.request(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+	ask := func(ctx context.Context, member *clientv3.Client) (err error) {
 		a.TxnResponse, err = member.Txn(ctx).If(conditions...).Then(then...).Else(otherwise...).Commit()
 		if err != nil {
 			return err
 		}
-		return s.checkCluster(a.Header.ClusterId)
-	})
+		return cmp.Or(s.checkCluster(a.Header.ClusterId), s.checkAnswers(a.Responses))
+	}
+	err = s.request(ctx, ask)
+	if errors.Is(err, errCorrupt) && !slices.ContainsFunc(ops, func(op clientv3.Op) bool { return !op.IsGet() }) {
+		err = s.request(ctx, ask) // of another member
+	}
 	if err != nil {
 		return a, err
 	}

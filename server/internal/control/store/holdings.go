@@ -46,7 +46,7 @@ func putProto(key string, m proto.Message) clientv3.Op {
 	if err != nil {
 		panic(err) // it has no field that could be invalid
 	}
-	return clientv3.OpPut(key, string(value))
+	return clientv3.OpPut(key, string(summedProto(key, value)))
 }
 
 func putBase(h steering.Holdings) clientv3.Op {

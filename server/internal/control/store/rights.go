@@ -104,6 +104,8 @@ func (w Writer) check(ops []*pb.RequestOp) error {
 	for _, op := range writes {
 		if put := op.GetRequestPut(); put.GetLease() != 0 && !w.Owns(put.Lease) {
 			return fmt.Errorf("the lease for %q was granted to another certificate", put.Key)
+		} else if !matchesChecksum(put.GetKey(), put.GetValue()) { // it would fail every read that has it
+			return fmt.Errorf("%q does not match its checksum", put.Key)
 		}
 	}
 	key := w.firstRefused(ops)

@@ -3,6 +3,7 @@ package store
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -104,5 +105,13 @@ func BenchmarkTheDoorChecksAHandoffsWrite(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestANodeMayWriteNoRecordThatFailsItsChecksum(t *testing.T) {
+	w, put := writerAt(living.Addr, fleet.GatewayRole), putJSON(gatewaysPrefix+living.Name, living)
+	forged := clientv3.OpPut(string(put.KeyBytes()), strings.Replace(string(put.ValueBytes()), "serving", "drained", 1))
+	if sound, unsound := w.Check(asSent(put)), w.Check(asSent(forged)); sound != nil || unsound == nil {
+		t.Errorf("the door says %v of its own record, and %v of one that no reader would take", sound, unsound)
 	}
 }

@@ -127,12 +127,13 @@ func getPrefix(prefix string, options ...clientv3.OpOption) clientv3.Op {
 
 func deletePrefix(prefix string) clientv3.Op { return clientv3.OpDelete(prefix, clientv3.WithPrefix()) }
 
+// putJSON takes no map, for that would be read back with the checksum in it.
 func putJSON(key string, v any) clientv3.Op {
 	value, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // only this package's own types come here
 	}
-	return clientv3.OpPut(key, string(value))
+	return clientv3.OpPut(key, string(summedJSON(key, value)))
 }
 
 // These keep a transaction well within etcd's default limits.

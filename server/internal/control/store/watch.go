@@ -90,7 +90,7 @@ func (f *follower) watch(s *stream) error {
 	}()
 
 	responses := make(chan *pb.WatchResponse, gathered)
-	go s.receive(responses, func() { silence.Reset(askEvery + requestTimeout) })
+	go s.receive(pinned.connection, responses, func() { silence.Reset(askEvery + requestTimeout) })
 	for first := range responses {
 		all := []*pb.WatchResponse{first}
 		for range len(responses) {
@@ -105,12 +105,18 @@ func (f *follower) watch(s *stream) error {
 }
 
 // receive closes responses when the stream has ended.
-func (s *stream) receive(responses chan<- *pb.WatchResponse, heard func()) {
+func (s *stream) receive(c *connection, responses chan<- *pb.WatchResponse, heard func()) {
 	defer close(responses)
 	for {
 		resp, err := s.Recv()
 		if err == nil && resp.Canceled {
 			err = fmt.Errorf("it ended the watch: %s", cmp.Or(resp.CancelReason, "that revision has been compacted"))
+		}
+		for _, e := range resp.GetEvents() {
+			if rot := c.checkRecords(e.Kv); rot != nil { // a watch that is behind is served from the disk
+				c.trusted.CompareAndSwap(s.member, nil)
+				err = rot
+			}
 		}
 		if err != nil {
 			s.end(err)
