@@ -26,4 +26,4 @@ That has the right incarnation, so nothing showed that it lacked an order.
 
 **Test.** `TestADiskFromEarlierInTheSameBootUndoesNoOperatorsDrain`, which puts the snapshot back twice.
 
-**Limit.** If the store is away as the drain ends, and the disk then goes back to a shutdown's order of the same boot that had been lifted, the boot undrains the host. That takes two faults, as V52 does.
+A drain that lost the store at its end could still be undone. That was [Z20](Z20-an-order-that-missed-the-store.md).

@@ -23,9 +23,8 @@ func (c *Client) DrainHost(ctx context.Context, name string, o DrainOptions, wat
 	if err != nil {
 		return err
 	}
-	roles := hosts[0].Roles
-	if err = c.drainRoles(ctx, roles, o, watch); err == nil {
-		_, err = c.confirm(ctx, roles, o.By)
+	if err = c.drainRoles(ctx, hosts[0].Roles, o, watch); err == nil {
+		_, err = c.confirm(ctx, hosts[0], o.By)
 	}
 	return err
 }
@@ -47,7 +46,7 @@ func (c *Client) StartHostDrain(ctx context.Context, name string, o DrainOptions
 			err = c.StartDrain(ctx, h.GatewayName, o, watch)
 		}
 		if err = errors.Join(err, front.Wait()); err == nil {
-			_, err = c.confirm(ctx, h.Roles, o.By)
+			_, err = c.confirm(ctx, h, o.By)
 		}
 		return err
 	})

@@ -35,7 +35,12 @@ func (c *Client) DrainToPowerOff(ctx context.Context, name string, o DrainOption
 	if o.Deadline.IsZero() {
 		_, _ = listVoters()
 	}
-	if err := c.together(ctx, hosts, watch, func(h *host, watch func(Progress)) error { return c.drainRoles(ctx, h.Roles, o, watch) }); err != nil {
+	if err := c.together(ctx, hosts, watch, func(h *host, watch func(Progress)) error {
+		if cmp.Or(o.By, fleet.ByOperator) == fleet.ByOperator {
+			watch = c.keepingOrder(ctx, h, watch)
+		}
+		return c.drainRoles(ctx, h.Roles, o, watch)
+	}); err != nil {
 		return "", err
 	}
 	// Only now, or one that was done early could have been undrained since.
@@ -71,7 +76,7 @@ func (c *Client) checkCanGo(ctx context.Context, h *host, by fleet.Party) error 
 	var orders fleet.Orders
 	err := insist(ctx, reachTimeout, func(ctx context.Context) (err error) { h.Description, err = c.Describe(ctx, h.Roles); return err })
 	if err == nil {
-		orders, err = c.confirm(ctx, h.Roles, by)
+		orders, err = c.confirm(ctx, h, by)
 	}
 	if err != nil {
 		return fmt.Errorf("%s is not safe to power off: %w", h.name, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -17,15 +18,28 @@ import (
 // keepPatience is short, since a drain can end without the store, and may have a deadline.
 const keepPatience = time.Second / 2
 
-// keepOrder needs the store only if the host has another party's order too, for that party is about to lift its own.
-func (c *Client) keepOrder(ctx context.Context, roles Roles, all fleet.Orders) error {
+// keepingOrder returns watch, which also stores the order as soon as the gateway has stopped serving. Sooner, a front would drop it.
+func (c *Client) keepingOrder(ctx context.Context, h *host, watch func(Progress)) func(Progress) {
+	keep := sync.OnceFunc(func() {
+		go func() { h.kept.Store(store.Retry(ctx, func() error { return c.store.SetMissedOrder(ctx, h.Addr, true) }) == nil) }()
+	})
+	return func(p Progress) {
+		if p.Phase == Moving || p.Phase == WaitingForStragglers || p.Phase == WaitingForFronts {
+			keep()
+		}
+		watch(p)
+	}
+}
+
+// keepOrder can do without the store if that has kept the order already, unless another party is about to lift its own.
+func (c *Client) keepOrder(ctx context.Context, roles Roles, all fleet.Orders, kept bool) error {
 	keep := func(ctx context.Context) error { return c.store.SetMissedOrder(ctx, roles.Addr, true) }
-	if !all.Has(fleet.ByRoll, fleet.ByShutdown, fleet.ByLastShutdown) {
+	if kept && !all.Has(fleet.ByRoll, fleet.ByShutdown, fleet.ByLastShutdown) {
 		ctx, cancel := context.WithTimeout(ctx, keepPatience)
 		defer cancel()
 		_ = store.Retry(ctx, func() error { return keep(ctx) })
 	} else if err := insist(ctx, reachTimeout, keep); err != nil {
-		return fmt.Errorf("it is also drained for %v, and the store has not kept your order: %w", all.Without(fleet.ByOperator), err)
+		return fmt.Errorf("the store has not kept your order, so a boot or a roll might undo this drain; run it again: %w", err)
 	}
 	return nil
 }
@@ -38,7 +52,9 @@ func (c *Client) dropOrder(ctx context.Context, host netip.Addr) {
 func (c *Client) leaveOrder(ctx context.Context, h *host) error {
 	if err := insist(ctx, reachTimeout, func(ctx context.Context) error {
 		if !h.dead {
-			return c.store.SetMissedOrder(ctx, h.Addr, true)
+			err := c.store.SetMissedOrder(ctx, h.Addr, true)
+			h.kept.Store(err == nil)
+			return err
 		} else if err := c.store.DrainDead(ctx, h.GatewayName); !errors.Is(err, store.ErrConflict) {
 			return err
 		}

@@ -1,8 +1,13 @@
 package admin_test
 
 import (
+	"errors"
 	"os"
+	"strings"
+	"sync"
 	"testing"
+
+	"github.com/tidewater/relay/server/internal/ops/admin"
 )
 
 func TestADiskFromAnEarlierShutdownUndoesNoOperatorsDrain(t *testing.T) {
@@ -44,4 +49,34 @@ func TestADiskFromEarlierInTheSameBootUndoesNoOperatorsDrain(t *testing.T) {
 	if reboot(f); bootUndrains(t, c) {
 		t.Error("that snapshot undid it the second time")
 	}
+}
+
+func TestADrainThatLosesTheStoreSucceedsOnlyIfThatHasItsOrder(t *testing.T) {
+	f, c := startIdle(t)
+	var heal func()
+	loseStore := sync.OnceFunc(func() { heal = f.CutOperatorsFromStore() })
+	_, err := c.DrainToPowerOff(t.Context(), "gw1", admin.DrainOptions{}, func(admin.Progress) { loseStore() })
+	heal()
+	if err != nil && !strings.Contains(err.Error(), "has not kept your order") {
+		t.Fatal(err)
+	}
+	if kept, _ := f.NewAdmin().Store().MissedOrder(t.Context(), gw1[0]); err == nil && !kept {
+		t.Error("it succeeded, and only the host's disk has its order")
+	}
+}
+
+func TestADrainsOrderIsStoredBeforeItsEnd(t *testing.T) {
+	f, c := startIdle(t)
+	g, done := f.Gateways[0], make(chan error)
+	g.Connect(1)
+	g.Worker().Pin()
+	go func() { _, err := c.DrainToPowerOff(t.Context(), "gw1", admin.DrainOptions{}, ignore); done <- err }()
+	f.Eventually(func() error {
+		if kept, err := c.Store().MissedOrder(t.Context(), gw1[0]); !kept {
+			return errors.Join(errors.New("the store lacks the order"), err)
+		}
+		return nil
+	})
+	g.Worker().CloseOne()
+	check(t, <-done)
 }

@@ -63,9 +63,9 @@ func (c *Client) order(ctx context.Context, roles Roles, front bool, by fleet.Pa
 var errUndrained error = reason.Cancelled.Because("it has just been put back in service; drain it again")
 
 // confirm ends a drain. From then on, only an operator's undrain overrides that party's order.
-func (c *Client) confirm(ctx context.Context, roles Roles, by fleet.Party) (all fleet.Orders, err error) {
-	for _, front := range roles.daemons() {
-		orders, err := c.order(ctx, roles, front, by)
+func (c *Client) confirm(ctx context.Context, h *host, by fleet.Party) (all fleet.Orders, err error) {
+	for _, front := range h.daemons() {
+		orders, err := c.order(ctx, h.Roles, front, by)
 		if err != nil {
 			return nil, err
 		} else if len(orders) == 0 {
@@ -74,7 +74,7 @@ func (c *Client) confirm(ctx context.Context, roles Roles, by fleet.Party) (all 
 		all = all.With(orders...)
 	}
 	if cmp.Or(by, fleet.ByOperator) == fleet.ByOperator {
-		err = c.keepOrder(ctx, roles, all)
+		err = c.keepOrder(ctx, h.Roles, all, h.kept.Load())
 	}
 	return all, err
 }

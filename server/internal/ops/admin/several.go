@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -74,6 +75,8 @@ type host struct {
 	Description
 	mayBeOff bool // nobody named it, and the store says that no client needs it
 	dead     bool // its gateway is, so any agent at its address is another's
+
+	kept atomic.Bool // the store has had an operator's order since it stopped serving
 }
 
 // isSpare reports whether the store has a host as drained, or its gateway as dead.

@@ -70,7 +70,7 @@ func (c *Client) emptyHost(ctx context.Context, s Shutdown) (failure error) {
 			s.Serving()
 		}
 		if err = c.drainRoles(ctx, roles, o, s.Watch); err == nil {
-			_, err = c.confirm(ctx, roles, o.By)
+			_, err = c.confirm(ctx, &host{Roles: roles}, o.By)
 		}
 		return err
 	}

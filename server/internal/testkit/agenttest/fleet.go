@@ -126,6 +126,9 @@ func (f *Fleet) NewAdmin() *admin.Client { return f.connect() }
 
 func (f *Fleet) connect() *admin.Client { return f.AdminOf(storetest.Endpoint) }
 
+// CutOperatorsFromStore lasts until it is healed.
+func (f *Fleet) CutOperatorsFromStore() (heal func()) { return f.network.cut(netip.Addr{}, storeAddr) }
+
 // AdminOf returns a new client whose setting 'store' has those addresses.
 func (f *Fleet) AdminOf(endpoints ...string) *admin.Client {
 	c, err := admin.Connect(endpoints, f.identity(fleet.OperatorRole, "operator"), f.network.dialer(netip.Addr{}))
