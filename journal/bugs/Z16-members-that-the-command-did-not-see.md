@@ -9,7 +9,7 @@ If it cannot ask, it fails. The check of certificates before a raise also asks t
 A member that is silent to the command and to the other members still loses its role. It cannot be told from a host that is off, which is how a stolen host is to be removed. The store has a majority without it, or the write would fail.
 
 **Z17.** A drain exited 0 for a host that ran two members whose names did not resolve. It supposed one such member on each host. Two on one host need two ports, so it now supposes one for each peer port, also beside a member that is known.
-Supposing them all to be there would have failed every drain of a fleet whose store is behind a balancer. Two members that share a port, at two addresses of one host, are still taken for one.
+Supposing them all to be there would have failed every drain of a fleet whose store is behind a balancer.
 
 Reading for the kind showed that a member's page which could not be reached counted as an empty one. That is now an error.
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater/relay/server/internal/daemon/monitor"
 	"github.com/tidewater/relay/server/internal/daemon/orders"
 	"github.com/tidewater/relay/server/internal/kernel/datapath"
+	"github.com/tidewater/relay/server/internal/kernel/sockdiag"
 	"github.com/tidewater/relay/server/internal/ops/cli"
 	"github.com/tidewater/relay/server/internal/ops/config"
 )
@@ -130,7 +131,21 @@ const scheduledShutdown = "/run/systemd/shutdown/scheduled"
 func (f *datapathFlags) system() orders.System {
 	var up unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // zero is unknown
-	return orders.System{Uptime: time.Duration(up.Nano()), DrainsAtShutdown: exists(drainUnitDir) || f.drainsAtShutdown, ShutdownScheduled: exists(scheduledShutdown)}
+	return orders.System{
+		Uptime: time.Duration(up.Nano()), DrainsAtShutdown: exists(drainUnitDir) || f.drainsAtShutdown, ShutdownScheduled: exists(scheduledShutdown),
+		Listeners: listeners(),
+	}
+}
+
+// listeners returns those that it can find.
+func listeners() []netip.AddrPort {
+	table, err := sockdiag.Open()
+	if err != nil {
+		return nil
+	}
+	defer table.Close()
+	found, _ := table.ListenerAddrs()
+	return found
 }
 
 func exists(path string) bool {

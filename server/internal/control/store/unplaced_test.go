@@ -3,6 +3,7 @@ package store_test
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/tidewater/relay/server/internal/control/store"
@@ -52,6 +53,26 @@ func TestAHostWithOneKnownMemberMayHaveAnother(t *testing.T) {
 		voters := store.Voters{{Addrs: host, PeerPort: "2380", Healthy: true}, {PeerPort: "2380", Healthy: true}, {PeerPort: port, Healthy: true}}
 		if voters.CanSpare(host) != spare {
 			t.Errorf("with the third at port %s, it should be %t", port, spare)
+		}
+	}
+}
+
+func TestAHostThatListensAtThePeerPortOnTwoAddressesHasTwoMembers(t *testing.T) {
+	host := []netip.Addr{netip.MustParseAddr("10.0.0.1")}
+	unknown := store.Voter{PeerPort: "2380", Healthy: true}
+	for listening, spare := range map[string]bool{
+		"10.0.0.1:2380 10.0.0.2:2380":      false,
+		"10.0.0.1:2380 10.0.0.2:2379":      true,
+		"10.0.0.1:2380 [2001:db8::1]:2380": true,
+	} {
+		var listeners []netip.AddrPort
+		for _, at := range strings.Fields(listening) {
+			listeners = append(listeners, netip.MustParseAddrPort(at))
+		}
+		for _, first := range []store.Voter{unknown, {Addrs: host, PeerPort: "2380", Healthy: true}} {
+			if got := (store.Voters{first, unknown, unknown}).Supposing(host, listeners).CanSpare(host); got != spare {
+				t.Errorf("with %s, and the first at %v, it can be spared: %t", listening, first.Addrs, got)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -20,7 +21,7 @@ type Voter struct {
 	Relays  bool         // it is a "relay store", whose etcd knows only Unix sockets. Those are named by its address, so it has Addrs
 
 	Endpoints []string // the hosts and ports at which it says that it serves
-	PeerPort  string   // no other member on its host has that
+	PeerPort  string   // another member on its host can have that only at another address
 	id        uint64
 }
 
@@ -194,6 +195,29 @@ func (v Voters) At(host ...netip.Addr) (Voter, bool) {
 func (v Voters) MayBeAt(host ...netip.Addr) bool {
 	_, found := v.At(host...)
 	return found || !v.AllPlaced()
+}
+
+// Supposing returns v with members on a host that has so many listeners at their peer port. One member may listen in both families.
+func (v Voters) Supposing(host []netip.Addr, listeners []netip.AddrPort) Voters {
+	v = slices.Clone(v)
+	for i, m := range v {
+		room := map[bool]int{}
+		for _, at := range listeners {
+			if strconv.Itoa(int(at.Port())) == m.PeerPort {
+				room[at.Addr().Is4()]++
+			}
+		}
+		there := 0
+		for _, other := range v {
+			if other.on(host) && other.PeerPort == m.PeerPort {
+				there++
+			}
+		}
+		if most := max(room[true], room[false]); m.Healthy && len(m.Addrs) == 0 && most > max(there, 1) {
+			v[i].Addrs = host
+		}
+	}
+	return v
 }
 
 // CanSpare reports whether a majority is healthy without some hosts, each given by its addresses.

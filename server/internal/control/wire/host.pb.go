@@ -74,6 +74,7 @@ type HostState struct {
 	DrainsAtShutdown  bool                   `protobuf:"varint,3,opt,name=drains_at_shutdown,json=drainsAtShutdown,proto3" json:"drains_at_shutdown,omitempty"`
 	UptimeNs          int64                  `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"` // zero if unknown
 	ShutdownScheduled bool                   `protobuf:"varint,5,opt,name=shutdown_scheduled,json=shutdownScheduled,proto3" json:"shutdown_scheduled,omitempty"`
+	Listeners         []string               `protobuf:"bytes,6,rep,name=listeners,proto3" json:"listeners,omitempty"` // the addresses and ports of those that are bound to one address, which is not loopback
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -143,6 +144,13 @@ func (x *HostState) GetShutdownScheduled() bool {
 	return false
 }
 
+func (x *HostState) GetListeners() []string {
+	if x != nil {
+		return x.Listeners
+	}
+	return nil
+}
+
 var File_host_proto protoreflect.FileDescriptor
 
 const file_host_proto_rawDesc = "" +
@@ -150,14 +158,15 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"host.proto\x12\vrelay.fleet\"\x1f\n" +
 	"\aParties\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xd0\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xee\x01\n" +
 	"\tHostState\x123\n" +
 	"\n" +
 	"ordered_by\x18\x01 \x01(\v2\x14.relay.fleet.PartiesR\torderedBy\x12\x14\n" +
 	"\x05addrs\x18\x02 \x03(\tR\x05addrs\x12,\n" +
 	"\x12drains_at_shutdown\x18\x03 \x01(\bR\x10drainsAtShutdown\x12\x1b\n" +
 	"\tuptime_ns\x18\x04 \x01(\x03R\buptimeNs\x12-\n" +
-	"\x12shutdown_scheduled\x18\x05 \x01(\bR\x11shutdownScheduled2\xad\x01\n" +
+	"\x12shutdown_scheduled\x18\x05 \x01(\bR\x11shutdownScheduled\x12\x1c\n" +
+	"\tlisteners\x18\x06 \x03(\tR\tlisteners2\xad\x01\n" +
 	"\x04Host\x125\n" +
 	"\x05Order\x12\x14.relay.fleet.Parties\x1a\x16.relay.fleet.HostState\x124\n" +
 	"\x04Lift\x12\x14.relay.fleet.Parties\x1a\x16.relay.fleet.HostState\x128\n" +

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ type System struct {
 	Uptime            time.Duration
 	DrainsAtShutdown  bool
 	ShutdownScheduled bool
+	Listeners         []netip.AddrPort // which may be members of the store
 }
 
 // A Node is a gateway or a front.
@@ -106,6 +108,11 @@ func (s *Server) Describe(context.Context, *wire.Parties) (*wire.HostState, erro
 	if s.node.System != nil {
 		system := s.node.System()
 		state.UptimeNs, state.DrainsAtShutdown, state.ShutdownScheduled = int64(system.Uptime), system.DrainsAtShutdown, system.ShutdownScheduled
+		for _, at := range system.Listeners {
+			if at.Addr().IsGlobalUnicast() {
+				state.Listeners = append(state.Listeners, at.String())
+			}
+		}
 	}
 	for _, a := range addrs {
 		if a.IP.IsGlobalUnicast() {

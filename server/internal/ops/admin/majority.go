@@ -104,12 +104,13 @@ func (c *Client) checkStoreCanSpareHost(ctx context.Context, host []netip.Addr, 
 
 func (c *Client) checkStoreCanSpare(ctx context.Context, hosts [][]netip.Addr, patience time.Duration) (caveat string, err error) {
 	var voters store.Voters
-	err = insist(ctx, patience, func(ctx context.Context) (err error) {
+	err = insist(ctx, patience, func(ctx context.Context) error {
+		listed, err := c.store.Voters(ctx)
 		// A store of one or two can never spare a member, and whoever made it so must still patch its hosts.
 		// But a larger one has fewer voters while a member rejoins.
-		if voters, err = c.store.Voters(ctx); err == nil && max(len(voters), c.store.Endpoints()) > 2 && !voters.CanSpare(hosts...) {
+		if voters = c.Locate(ctx, listed, hosts...); err == nil && max(len(voters), c.store.Endpoints()) > 2 && !voters.CanSpare(hosts...) {
 			err = errors.New("without its member, too few of those that --store names are up for a majority. " + withoutAMajority +
-				". Start the others first, unless you accept that" + voters.Doubt())
+				". Start the others first, unless you accept that" + listed.Doubt())
 		}
 		return err
 	})
@@ -122,6 +123,21 @@ func (c *Client) checkStoreCanSpare(ctx context.Context, hosts [][]netip.Addr, p
 		return "If the other drained hosts go off too, the store loses its majority. " + withoutAMajority + ".", nil //nolint:nilerr // it may be so
 	}
 	return "", nil
+}
+
+// Locate asks some hosts whether they may have several of the members whose hosts are unknown. One that cannot say is taken to have one for each port.
+func (c *Client) Locate(ctx context.Context, voters store.Voters, hosts ...[]netip.Addr) store.Voters {
+	if voters.AllPlaced() {
+		return voters
+	}
+	m, _ := c.Members(ctx)
+	for _, addrs := range hosts {
+		if roles, err := RolesAt(m, addrs); err == nil {
+			d, _ := c.Describe(ctx, roles)
+			voters = voters.Supposing(addrs, d.Listeners)
+		}
+	}
+	return voters
 }
 
 // withoutTheDrained counts a member as unhealthy if its host may be about to go off.

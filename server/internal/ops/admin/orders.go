@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -83,6 +84,7 @@ func (c *Client) confirm(ctx context.Context, h *host, by fleet.Party) (all flee
 type Description struct {
 	Orders            fleet.Orders // for whom it is drained
 	Addrs             []netip.Addr
+	Listeners         []netip.AddrPort // on any of those alone
 	DrainsAtShutdown  bool
 	ShutdownScheduled bool
 	BootedAfter       time.Time // by this host's clock; zero if unknown
@@ -105,6 +107,11 @@ func (c *Client) Describe(ctx context.Context, roles Roles) (d Description, err 
 		for _, text := range s.GetAddrs() {
 			addr, _ := netip.ParseAddr(text) // no member is at the zero one
 			d.Addrs = append(d.Addrs, addr)
+		}
+		for _, text := range s.GetListeners() {
+			if at, _ := netip.ParseAddrPort(text); at.IsValid() && !slices.Contains(d.Listeners, at) {
+				d.Listeners = append(d.Listeners, at)
+			}
 		}
 	}
 	return d, err

@@ -79,7 +79,7 @@ func (t *turn) checkMajority(ctx context.Context) error {
 	}
 	for begun := time.Now(); ; {
 		voters, err := t.readVoters(ctx)
-		if host := t.addrsOf(t.name); err != nil || !voters.MayBeAt(host...) && !t.hasStore(t.name) || voters.CanSpare(host) {
+		if host := t.addrsOf(t.name); err != nil || !voters.MayBeAt(host...) && !t.hasStore(t.name) || t.fleet.Locate(ctx, voters, host).CanSpare(host) {
 			return err
 		} else if time.Since(begun) > majorityPatience {
 			return fmt.Errorf("without its member, fewer than a majority of the store's %d would be up; start the others, or add members%s", len(voters), voters.Doubt())
