@@ -21,7 +21,9 @@ const keepPatience = time.Second / 2
 // keepingOrder returns watch, which also stores the order as soon as the gateway has stopped serving. Sooner, a front would drop it.
 func (c *Client) keepingOrder(ctx context.Context, h *host, watch func(Progress)) func(Progress) {
 	keep := sync.OnceFunc(func() {
-		go func() { h.kept.Store(store.Retry(ctx, func() error { return c.store.SetMissedOrder(ctx, h.Addr, true) }) == nil) }()
+		go func() {
+			h.kept.Store(store.Retry(ctx, func() error { return c.store.SetMissedOrder(ctx, h.Addr, true) }) == nil)
+		}()
 	})
 	return func(p Progress) {
 		if p.Phase == Moving || p.Phase == WaitingForStragglers || p.Phase == WaitingForFronts {
