@@ -60,7 +60,9 @@ func TestADrainThatLosesTheStoreSucceedsOnlyIfThatHasItsOrder(t *testing.T) {
 	if err != nil && !strings.Contains(err.Error(), "has not kept your order") {
 		t.Fatal(err)
 	}
-	if kept, _ := f.NewAdmin().Store().MissedOrder(t.Context(), gw1[0]); err == nil && !kept {
+	var kept bool
+	f.Eventually(func() (err error) { kept, err = c.Store().MissedOrder(t.Context(), gw1[0]); return err })
+	if err == nil && !kept {
 		t.Error("it succeeded, and only the host's disk has its order")
 	}
 }
