@@ -86,6 +86,16 @@ func (l *Listener) SetFormer(former bool) {
 	}
 }
 
+// SetCrowded says whether the server is near its limit of clients, so that other workers of this host should take some.
+func (l *Listener) SetCrowded(crowded bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.crowded != crowded {
+		l.crowded = crowded
+		l.repeatReadyLocked()
+	}
+}
+
 // SetReachesBackend says whether the server reaches any backend for this listener's clients, or with nil that it does not check.
 func (l *Listener) SetReachesBackend(reaches *bool) {
 	l.mu.Lock()
@@ -107,7 +117,7 @@ func (l *Listener) SetRoutes(reached, missed uint64) {
 }
 
 func (l *Listener) readyLocked() *workerlink.Ready {
-	return &workerlink.Ready{Former: l.former, ReachesBackend: l.reaches, RoutesReached: l.routesReached, RoutesMissed: l.routesMissed}
+	return &workerlink.Ready{Former: l.former, Crowded: l.crowded, ReachesBackend: l.reaches, RoutesReached: l.routesReached, RoutesMissed: l.routesMissed}
 }
 
 func (l *Listener) repeatReadyLocked() {

@@ -978,6 +978,9 @@ type Ready struct {
 	// A route has the same bit on every gateway. Several may share one.
 	RoutesReached uint64 `protobuf:"fixed64,4,opt,name=routes_reached,json=routesReached,proto3" json:"routes_reached,omitempty"`
 	RoutesMissed  uint64 `protobuf:"fixed64,5,opt,name=routes_missed,json=routesMissed,proto3" json:"routes_missed,omitempty"`
+	// The worker is near a limit of its own, past which it refuses new clients. The agent may pass some of
+	// its sockets to a worker of this host that has fewer. Ready is repeated when this changes.
+	Crowded       bool `protobuf:"varint,6,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1048,13 @@ func (x *Ready) GetRoutesMissed() uint64 {
 		return x.RoutesMissed
 	}
 	return 0
+}
+
+func (x *Ready) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // Rejected says why the agent is about to close the link.
@@ -2794,13 +2804,14 @@ const file_worker_proto_rawDesc = "" +
 	"\tUNCHECKED\x10\x00\x12\x06\n" +
 	"\x02UP\x10\x01\x12\b\n" +
 	"\x04DOWN\x10\x02\x12\v\n" +
-	"\aRETIRED\x10\x03\"\xcd\x01\n" +
+	"\aRETIRED\x10\x03\"\xe7\x01\n" +
 	"\x05Ready\x12\x1e\n" +
 	"\vcut_off_ago\x18\x01 \x01(\x03R\tcutOffAgo\x12\x16\n" +
 	"\x06former\x18\x02 \x01(\bR\x06former\x12,\n" +
 	"\x0freaches_backend\x18\x03 \x01(\bH\x00R\x0ereachesBackend\x88\x01\x01\x12%\n" +
 	"\x0eroutes_reached\x18\x04 \x01(\x06R\rroutesReached\x12#\n" +
-	"\rroutes_missed\x18\x05 \x01(\x06R\froutesMissedB\x12\n" +
+	"\rroutes_missed\x18\x05 \x01(\x06R\froutesMissed\x12\x18\n" +
+	"\acrowded\x18\x06 \x01(\bR\acrowdedB\x12\n" +
 	"\x10_reaches_backend\"\"\n" +
 	"\bRejected\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb4\x01\n" +

@@ -90,6 +90,9 @@ type listener struct {
 	tally     limit.Tally        // under the lock of the edge's pairs
 	closing   map[netip.Addr]int // the same. Clients whose pairs have ended, and that are still held
 
+	crowded atomic.Bool
+	telling sync.Mutex // of that, so that the last word is the latest
+
 	refusals, failures rate.Sometimes // bound the warnings of limits, and of handshakes
 	badResponses       rate.Sometimes
 }
@@ -132,6 +135,7 @@ func (e *Edge) Apply(routes []Route) error {
 			go l.serve()
 		}
 		l.setFormer(false)
+		e.pairs.heedLimits(l)
 		delete(e.listeners, r.Listen)
 	}
 	e.serving.Store(&serving)

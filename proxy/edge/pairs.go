@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater/relay/internal/worker"
 	"github.com/tidewater/relay/proxy/edge/limit"
 )
 
@@ -28,7 +29,7 @@ func (ps *pairs) add(p *pair, limits limit.Limits) error {
 		ps.set = map[*pair]struct{}{}
 	}
 	ps.set[p] = struct{}{}
-	p.listener.tally.Add(client, 1)
+	p.listener.count(client, 1)
 	return nil
 }
 
@@ -37,7 +38,7 @@ func (ps *pairs) remove(p *pair) (had bool) {
 	defer ps.mu.Unlock()
 	if _, had = ps.set[p]; had {
 		delete(ps.set, p)
-		p.listener.tally.Add(p.listener.sourceOf(p.client.conn), -1)
+		p.listener.count(p.listener.sourceOf(p.client.conn), -1)
 	}
 	return had
 }
@@ -52,7 +53,36 @@ func (ps *pairs) countClosing(l *listener, client netip.Addr, n int) {
 	if l.closing[client] += n; l.closing[client] == 0 {
 		delete(l.closing, client)
 	}
+	l.count(client, n)
+}
+
+// count needs the lock.
+func (l *listener) count(client netip.Addr, n int) {
 	l.tally.Add(client, n)
+	l.reviewCrowd()
+}
+
+// reviewCrowd needs the lock. The agent passes some of a crowded listener's pairs to the host's other processes.
+func (l *listener) reviewCrowd() {
+	if r, was := l.route.Load(), l.crowded.Load(); r != nil && l.tally.IsCrowded(r.Limits, was) != was {
+		l.crowded.Store(!was)
+		go l.tellOfCrowd() // the library may be the caller
+	}
+}
+
+func (l *listener) tellOfCrowd() {
+	l.telling.Lock()
+	defer l.telling.Unlock()
+	if base, ok := worker.Beneath(l.Listener).(interface{ SetCrowded(bool) }); ok {
+		base.SetCrowded(l.crowded.Load())
+	}
+}
+
+// heedLimits is for a reload.
+func (ps *pairs) heedLimits(l *listener) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	l.reviewCrowd()
 }
 
 // admits says whether add would succeed just now.

@@ -3,6 +3,7 @@ package pairs
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -81,4 +82,44 @@ func TestNoDrainFillsAGatewayThatIsCutOffFromOneRoute(t *testing.T) {
 	if after := buckets("gw2"); !slices.Equal(strings.Fields(before), strings.Fields(after)) {
 		t.Errorf("it had\n%s\nand has\n%s", before, after)
 	}
+}
+
+// A restart in turn leaves one process with all of its host's pairs.
+func TestAnEdgeAtItsLimitPassesPairsToAnotherOfItsHost(t *testing.T) {
+	const pairs = 2 * kindsOfPair // half of them on each listener
+	const metrics = "127.0.0.1:9302"
+	var reload func()
+	var settings []byte
+	w := newWorldOf(t, lab.Options{Gateways: 1, Fronts: 1, EchoOnly: true, Egress: true}, func(w *world, gateway string) {
+		unlimited := string(w.edgeSettings())
+		settings = []byte(strings.ReplaceAll(unlimited, "}", fmt.Sprintf(", max-connections: %d}", pairs*3/8)))
+		reload, _ = w.startEdgeWith(gateway, unlimited, settings)
+	})
+	w.allChat = true
+	w.gather(pairs)
+	reload()
+	w.startEdgeWith("gw1", "metrics: "+metrics+"\n"+string(settings), nil)
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if plain, secure := w.clientsAt(metrics, plainPort), w.clientsAt(metrics, tlsPort); min(plain, secure) >= pairs*3/16 {
+			break
+		} else if time.Since(began) > patience {
+			t.Fatalf("of %d pairs, the second process has %d and %d", pairs, plain, secure)
+		}
+	}
+	w.gather(pairs / 16) // which either has room for
+	w.finish()
+}
+
+// clientsAt reads the metrics of one of gw1's edges.
+func (w *world) clientsAt(metrics string, port int) (n int) {
+	c, err := w.DialFrom(w.t.Context(), "gw1", metrics)
+	w.check(err)
+	defer w.limit(c)()
+	_, err = io.WriteString(c, "GET /metrics HTTP/1.0\r\n\r\n")
+	w.check(err)
+	page, err := io.ReadAll(c)
+	w.check(err)
+	_, rest, _ := strings.Cut(string(page), fmt.Sprintf(`relay_edge_connections{listen=":%d"} `, port))
+	_, _ = fmt.Sscan(rest, &n)
+	return n
 }

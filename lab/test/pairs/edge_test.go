@@ -41,11 +41,15 @@ listeners:
   - {listen: ":%d", backend: "%v", cert: %q, key: %q}
 `
 
+func (w *world) edgeSettings() []byte {
+	certs := filepath.Dir(w.MustStatus().CAFile)
+	return fmt.Appendf(nil, edgeSettings, patience, plainPort, netip.AddrPortFrom(backbone[0], backendPort),
+		tlsPort, netip.AddrPortFrom(backbone[1], backendPort), filepath.Join(certs, pki.CertFile), filepath.Join(certs, pki.KeyFile))
+}
+
 // startEdge takes pairs of a text in the settings, and what it is until a reload.
 func (w *world) startEdge(gateway string, atFirst ...string) (reload func()) {
-	certs := filepath.Dir(w.MustStatus().CAFile)
-	settings := fmt.Appendf(nil, edgeSettings, patience, plainPort, netip.AddrPortFrom(backbone[0], backendPort),
-		tlsPort, netip.AddrPortFrom(backbone[1], backendPort), filepath.Join(certs, pki.CertFile), filepath.Join(certs, pki.KeyFile))
+	settings := w.edgeSettings()
 	reload, _ = w.startEdgeWith(gateway, strings.NewReplacer(atFirst...).Replace(string(settings)), settings)
 	return reload
 }

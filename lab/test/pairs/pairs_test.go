@@ -58,6 +58,7 @@ type world struct {
 	over    chan struct{}
 	finish  func() // ends every pair, and waits for its checks
 	playing sync.WaitGroup
+	allChat bool // so that no pair ends early
 
 	mu    sync.Mutex
 	pairs []*pair
@@ -119,7 +120,9 @@ func (w *world) add() *pair {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := newPair(uint32(len(w.pairs)))
-	if len(w.pairs) >= kindsOfPair { // a stall takes megabytes, so one of each kind is enough
+	if w.allChat {
+		p.up.habit, p.down.habit = chats, chats
+	} else if len(w.pairs) >= kindsOfPair { // a stall takes megabytes, so one of each kind is enough
 		p.up.habit, p.down.habit = p.up.habit%stalls, p.down.habit%stalls
 	}
 	w.pairs = append(w.pairs, p)

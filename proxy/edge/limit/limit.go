@@ -58,6 +58,15 @@ func (t *Tally) Admits(client netip.Addr, l Limits) error {
 	return nil
 }
 
+// IsCrowded reports whether there is little room left under the limit. It takes the last answer, so as not to change with every client.
+func (t *Tally) IsCrowded(l Limits, was bool) bool {
+	spare := l.MaxConnections / 8
+	if was {
+		spare *= 2
+	}
+	return l.MaxConnections > 0 && t.all >= l.MaxConnections-spare
+}
+
 // sourceOf takes an IPv6 network of 64 bits for one source, since any host may use all of its addresses.
 func sourceOf(client netip.Addr) netip.Addr {
 	if client.Is4() {

@@ -25,6 +25,7 @@ const (
 	Exiting                  // its worker, which sets its own limit
 	Awaited                  // a drain
 	Overdue                  // a drain that has reached its limit
+	Crowding                 // nobody, and it is for another worker of this host
 )
 
 func (a Admission) urgency() Urgency {

@@ -144,13 +144,18 @@ func TestStragglersFollowOnlyWithinTheWindow(t *testing.T) {
 
 // retireTo has worker 1 retire for so long, to one that ends the connections for which ends is true. It returns how many that ended, and said so.
 func retireTo(n *Node, clients int, period time.Duration, ends func(SocketID) bool) (lost, reported int) {
+	return passTo(n, Retiring{Worker: 1}, clients, period, ends)
+}
+
+// passTo is retireTo, for any cause.
+func passTo(n *Node, cause Event, clients int, period time.Duration, ends func(SocketID) bool) (lost, reported int) {
 	for i := range clients {
 		n.own(n.bucketOf(nthFlow(i+1)), 5)
 		n.Step(0, Opened{Worker: 1, Socket: SocketID(i + 1), Flow: nthFlow(i + 1)})
 	}
 	n.Step(0, Joined{Worker: 2, Process: 2, Port: vip.Port(), Capacity: 1 << 16})
 	n.Step(0, Ready{Worker: 2})
-	n.Step(0, Retiring{Worker: 1})
+	n.Step(0, cause)
 	for now := time.Duration(0); now < period; now += briskTick {
 		for actions := slices.Clone(n.Step(now, Tick{})); len(actions) > 0; actions = actions[1:] {
 			answer := func(ev Event) { actions = append(actions, n.Step(now, ev)...) }
