@@ -167,7 +167,7 @@ func (o socketOps) thawInPlace(id handoff.ID, first *socket) {
 	}
 }
 
-// releaseInPlace sends the verdicts, and returns a function that waits until the sockets are harmless. That is not for the loop to call.
+// releaseInPlace sends the verdicts, and returns a function that waits until the sockets are harmless. Neither is for the loop to call.
 func (l *loop) releaseInPlace(a handoff.Release, all []settlement) (finish func()) {
 	unplugs := requests{step: workerlink.StepRelease, flags: workerlink.InPlace | workerlink.WithReceipt.If(a.Receipt), handoff: a.Handoff}
 	groups := make([]*socket, len(all))

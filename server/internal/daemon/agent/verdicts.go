@@ -62,10 +62,10 @@ func (l *loop) take(v handoff.Verdict) settlement {
 }
 
 // settleAll ends loans. A socket that is running may be asked for again at
-// once, so its verdict has to be sent at once. Only frozen ones take time, and finish, if there is one.
-func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, finish func(), settle func(settlement)) {
+// once, so its verdict has to be sent at once. Only frozen ones take time, and those in place, if begin is given for them.
+func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, begin func() (finish func()), settle func(settlement)) {
 	frozen := slices.ContainsFunc(all, func(s settlement) bool { return !s.suspended && s.socket.stopped() })
-	if !frozen && finish == nil {
+	if !frozen && begin == nil {
 		for i, s := range all {
 			settle(s)
 			progress[A](i+1, len(all))
@@ -74,6 +74,10 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, finis
 		return
 	}
 	l.background.Go(func() {
+		finish := func() {}
+		if begin != nil {
+			finish = begin()
+		}
 		slices.SortStableFunc(all, func(a, b settlement) int {
 			return cmp.Or(cmp.Compare(a.user(), b.user()), cmp.Compare(a.Worker, b.Worker))
 		})
@@ -100,9 +104,7 @@ func settleAll[A handoff.Action](l *loop, id handoff.ID, all []settlement, finis
 			if unfinished != nil && !l.leaveOverdue(id, all, settled) {
 				<-unfinished
 			}
-			if finish != nil {
-				finish()
-			}
+			finish()
 			l.mail.post(handoff.Settled{Handoff: id})
 		})
 	})
@@ -216,11 +218,11 @@ func (l *loop) release(a handoff.Release) {
 			lent++
 		}
 	}
-	var finish func()
+	var begin func() func()
 	if lent < len(all) {
-		finish = l.releaseInPlace(a, all[lent:])
+		begin = func() func() { return l.releaseInPlace(a, all[lent:]) }
 	}
-	settleAll[handoff.Release](l, a.Handoff, all[:lent], finish, func(s settlement) {
+	settleAll[handoff.Release](l, a.Handoff, all[:lent], begin, func(s settlement) {
 		if s.discard { // which was frozen, so this is not the loop
 			l.discard(s.Handoff, s.socket.group()...)
 			l.closeSettled(s)
