@@ -42,13 +42,6 @@ func (w *witnesses) nominees() []steering.Flow {
 	return all[:min(len(all), maxWitnesses)]
 }
 
-// noteArrival tells the gate too, for the sake of the next agent.
-func (l *loop) noteArrival(f steering.Flow, hasSACK bool) {
-	if l.witnesses.note(f, hasSACK); hasSACK {
-		l.gate.NoteSACK(f)
-	}
-}
-
 // hasWitness also tells the gate which they are.
 func (l *loop) hasWitness() bool {
 	has := l.witnesses.any(func(f steering.Flow) bool { return l.node.Where(f).Process != 0 })

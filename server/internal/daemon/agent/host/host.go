@@ -116,7 +116,7 @@ type Routes interface {
 	Acknowledged() []steering.OpeningKey
 	ResetOpenings() []steering.OpeningKey
 	LacksSACK(steering.Flow) bool
-	NoteSACK(steering.Flow)
+	NoteSACK(steering.Flow) // from any goroutine
 	Nominate([]steering.Flow) error
 	Record(steering.Slot) steering.Record
 	SetRecord(steering.Slot, steering.Record)
