@@ -24,17 +24,22 @@ func TestGivingWayRunsAGoroutineWhoseInputHasCome(t *testing.T) {
 		}
 	}()
 	// Without it, the runtime would find one input in 10 ms, and thousands of turns would pass before each.
-	const inputs, turnsEach = 100, 20
-	turns := 0
+	// The same befalls an input that the runtime's own thread finds just before it loses its core.
+	const inputs, turnsEach, unlucky = 100, 5, 5
+	var late []int
 	for sent := int32(1); sent <= inputs; sent++ {
 		if _, err := w.Write([]byte{0}); err != nil {
 			t.Fatal(err)
 		}
+		turns := 0
 		for ; heard.Load() < sent; turns++ {
 			giveWay()
 		}
+		if turns > turnsEach {
+			late = append(late, turns)
+		}
 	}
-	if turns > inputs*turnsEach {
-		t.Errorf("%d inputs took %d turns", inputs, turns)
+	if len(late) > unlucky {
+		t.Errorf("of %d inputs, some took %v turns", inputs, late)
 	}
 }
