@@ -122,3 +122,21 @@ func TestAServerThatEndsItsConnectionsSoonIsDrainedAllTheSame(t *testing.T) {
 		f.MustRelay("undrain", gateway)
 	}
 }
+
+func TestClosedConnectionsDoNotVouchForABadRelease(t *testing.T) {
+	f := startOnOne(t)
+	f.listenOn("gw1", answerLines(repeat))
+	clients := f.talk(400, "", "x\n")
+	f.listenOn("gw2", badReleases["reads, and then ends"])
+	f.fails(1, words("drain gw1"), "as they arrived on gw2")
+	f.MustRelay("undrain", "gw1")
+	before := clients.lost(t)
+
+	// Their clients have not closed, so they come back with their buckets, which are the first to leave again.
+	f.MustRelay("drain", "gw2")
+	f.MustRelay("undrain", "gw2")
+	f.fails(1, words("drain gw1"), "as they arrived on gw2")
+	if lost := clients.lost(t) - before; lost > 2*16 {
+		t.Errorf("the second drain cut %d clients off", lost)
+	}
+}

@@ -14,6 +14,7 @@ type loan struct {
 	entry     *entry // the first
 	report    Opened
 	answered  bool
+	finished  bool // as in Answered
 	wildcard  bool // its lender listens at every address
 	snapshot  []byte
 	timeWaits []steering.Flow // of its connections that have ended

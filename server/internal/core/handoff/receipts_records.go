@@ -23,6 +23,7 @@ type record struct {
 	id          ID
 	incarnation uint64 // of its target
 	conns       int
+	finished    int // those that were closed before they moved, and so show nothing about the target
 	flows       []steering.Flow
 	retirees    []*worker // that gave some of them
 	at, askAt   time.Duration
@@ -39,6 +40,18 @@ type record struct {
 	toldEnded int
 }
 
+// tried counts those that the target's application has been given, and has not ended.
+func (r *record) tried() int { return max(r.conns-r.finished-r.ended, 0) }
+
+func (ls loans) finished() (count int) {
+	for _, l := range ls {
+		if l.finished {
+			count++
+		}
+	}
+	return count
+}
+
 func (a *account) expect(now time.Duration, r *record) {
 	r.at, r.askAt, a.usedAt, a.records = now, now+ReceiptTimeout/4, now, append(a.records, r)
 	if a.byID == nil {
@@ -53,7 +66,7 @@ func (s *source) expectReceipt() []*worker {
 		return nil
 	}
 	a := s.accountWith(s.peer.Addr)
-	r := &record{id: s.id, incarnation: s.peer.Incarnation, conns: len(s.loans), flows: make([]steering.Flow, len(s.loans))}
+	r := &record{id: s.id, incarnation: s.peer.Incarnation, conns: len(s.loans), finished: s.loans.finished(), flows: make([]steering.Flow, len(s.loans))}
 	for i, l := range s.loans {
 		r.flows[i] = l.entry.flow
 	}
@@ -251,15 +264,20 @@ func (r *record) onPort(port uint16) Count {
 }
 
 // endTrial opens the window, unless what was dropped is too much to pass and too little to judge.
+// Finished connections open it only if there are no others to go by.
 func (a *account) endTrial(r *record) {
-	if r.over = true; r.ended == r.conns {
+	if r.over = true; r.ended == r.conns || r.tried() == 0 && (a.proven || a.hasTried()) {
 		return
 	}
-	a.watched += r.conns - r.ended
+	a.watched += r.tried()
 	for _, c := range r.counts {
 		a.dropped += c.Dropped
 	}
 	a.proven = a.proven || 2*a.dropped <= a.watched || a.watched >= fairTrial && r.ended == 0
+}
+
+func (a *account) hasTried() bool {
+	return a.ended > 0 || slices.ContainsFunc(a.records, func(r *record) bool { return r.finished < r.conns })
 }
 
 // closeRecords tells retiring workers what they have yet to hear, and forgets the records that are over.

@@ -72,9 +72,13 @@ func TestAWorkerThatStopsBeforeItsReceiptIsInDoubt(t *testing.T) {
 
 // depart commits a handoff of socket 1 from a new node.
 func depart(t *testing.T, admit Admit) *Node {
+	return departAs(t, admit, Answered{Loan: Loan{7, 1, 1}})
+}
+
+func departAs(t *testing.T, admit Admit, yielded Answered) *Node {
 	n, b := dialer(3)
 	hear(n, offered(n, b), admit)
-	n.Step(0, Answered{Loan: Loan{7, 1, 1}})
+	n.Step(0, yielded)
 	n.Step(0, Flushed{7})
 	n.Step(0, Dumped{Handoff: 7, Results: []Result{{Socket: 1}}})
 	if d := only[Decided](t, hear(n, 7, Vote{})); d.Moved != 1 {
@@ -108,6 +112,25 @@ func TestASourceKeepsAnAccountOfItsReceipts(t *testing.T) {
 	expect("after its trial", Account{Window: Window{Served: 1}})
 	n.Step(ReceiptTimeout, OpenAccounts{})
 	expect("in the next operation", Account{})
+}
+
+func TestAConnectionThatWasClosedBeforeItMovedIsNoTrialOfItsTarget(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		n := departAs(t, Admit{Handoff: 7}, Answered{Loan: Loan{7, 1, 1}, Finished: true})
+		hear(n, 7, Receipt{Served: 1})
+		if room := n.Accounts()[there.Addr].Room(); room != 1 {
+			t.Fatalf("there is room for %d to follow it", room)
+		}
+		want := 1 + widening // or thousands such would go one by one
+		if !alone {
+			n.accountWith(there.Addr).expect(0, &record{id: 8, conns: 1})
+			hear(n, 8, Receipt{Served: 1})
+			want = 0
+		}
+		if n.Step(trialTime, passed(7, 1)); n.Accounts()[there.Addr].Room() != want {
+			t.Errorf("alone = %t, and after its trial the account is %+v", alone, n.Accounts()[there.Addr])
+		}
+	}
 }
 
 func TestStragglersFollowOnlyWithinTheWindow(t *testing.T) {

@@ -97,10 +97,10 @@ func (a *account) summary(now time.Duration) Account {
 			}
 		case now < r.takenUpAt+LongestTrial+ReceiptTimeout:
 			out.Watched += r.conns - r.ended
+			if !a.proven {
+				out.OnTrial += r.tried()
+			}
 		}
-	}
-	if !a.proven {
-		out.OnTrial = out.Watched
 	}
 	if now < a.shutUntil {
 		out.Awaited++

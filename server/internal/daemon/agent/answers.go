@@ -28,13 +28,23 @@ func (l *loop) hearAnswers(as answers) {
 	heard := make(handoff.Answers, 0, len(as.all))
 	for _, a := range as.all {
 		loan := handoff.Loan{Handoff: as.handoff, Worker: as.from.id, Socket: a.socket}
-		if a.lent == nil || l.takeLoan(as.from, loan, &a) {
-			heard = append(heard, handoff.Answered{Loan: loan, Declined: a.declined, Size: a.size})
+		if finished := a.lent.isFinished(); a.lent == nil || l.takeLoan(as.from, loan, &a) {
+			heard = append(heard, handoff.Answered{Loan: loan, Declined: a.declined, Size: a.size, Finished: finished})
 		}
 	}
 	if len(heard) > 0 {
 		l.step(heard)
 	}
+}
+
+// isFinished reports whether the application has closed s and all its legs.
+func (s *socket) isFinished() bool {
+	for m := range s.members {
+		if !m.cargo.GetClosed() {
+			return false
+		}
+	}
+	return s != nil
 }
 
 // takeLoan reports whether the loan was still wanted.
