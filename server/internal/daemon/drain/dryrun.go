@@ -45,7 +45,7 @@ func (f *DryRunReport) block(remedy, format string, args ...any) {
 // DryRun lists everything that is known to stand in the way of a drain. No connection
 // has a state until it is handed off, so it cannot foresee that one will be refused.
 func (d *Drainer) DryRun(ctx context.Context, to []string) DryRunReport {
-	op, inventory, s := &Operation{gateway: d.gateway, to: to}, watch(ctx, d.gateway.Inventories(ctx)), d.gateway.State()
+	op, inventory, s := &Operation{gateway: d.gateway, to: to, isDry: true}, watch(ctx, d.gateway.Inventories(ctx)), d.gateway.State()
 	f := DryRunReport{Connections: s.Connections, Buckets: s.Buckets}
 	f.checkConnections(inventory)
 	f.checkHost(inventory)

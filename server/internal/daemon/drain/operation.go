@@ -22,6 +22,7 @@ type Operation struct {
 	gateway Gateway
 	by      string // who asked
 	isDrain bool
+	isDry   bool     // it only asks, so it is in no hurry
 	count   int      // a move's
 	to      []string // the only targets, if any
 

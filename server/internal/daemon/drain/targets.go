@@ -248,7 +248,7 @@ func (op *Operation) probe(ctx context.Context, gateways []fleet.Gateway) (targe
 	soon, enough := context.WithCancel(ctx)
 	defer enough()
 	grace := probeGrace
-	if len(gateways) > placement.MaxTargets { // many drains are dialling at once, and their shares count on all of these
+	if op.isDry || len(gateways) > placement.MaxTargets { // many drains are dialling at once, and their shares count on all of these
 		grace = longGrace
 	}
 	found, errs := make([]placement.Target, len(gateways)), make([]error, len(gateways))

@@ -38,6 +38,27 @@ func TestATargetWhoseWorkersAreOnlyBusyIsNotPassedOver(t *testing.T) {
 	}
 }
 
+// In unevenPeers, gw2 answers long after the others.
+type unevenPeers struct{ unaccounted }
+
+func (unevenPeers) Probe(ctx context.Context, g fleet.Gateway) (t placement.Target, _ error) {
+	if g.Name == "gw2" {
+		sleep(ctx, 5*probeGrace)
+	}
+	return t, ctx.Err()
+}
+
+func TestOnlyADryRunWaitsForAGatewayThatIsSlowerThanTheRest(t *testing.T) {
+	for isDry, want := range map[bool]int{true: 2, false: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			op := &Operation{gateway: unevenPeers{}, isDry: isDry}
+			if targets, unfit := op.probe(t.Context(), []fleet.Gateway{{Name: "gw2"}, {Name: "gw3"}}); len(targets) != want {
+				t.Errorf("isDry = %t, and it passed over %v", isDry, unfit)
+			}
+		})
+	}
+}
+
 // A lonePeer is the only other gateway, and serves all the source's ports but one.
 type lonePeer struct{ unaccounted }
 
