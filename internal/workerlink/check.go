@@ -6,12 +6,6 @@ import (
 	"net"
 )
 
-// Forbidden asks the agent at a path which of some backends it would not let this user dial.
-func Forbidden(ctx context.Context, agent string, question *Check) ([]string, error) {
-	answer, err := Ask(ctx, agent, question)
-	return answer.GetForbidden(), err
-}
-
 // ErrTooOld says that the agent does not know the question.
 var ErrTooOld = errors.New("the agent is too old to say")
 

@@ -1466,7 +1466,8 @@ type Checked struct {
 	Forbidden []string               `protobuf:"bytes,1,rep,name=forbidden,proto3" json:"forbidden,omitempty"`
 	// For how many nanoseconds this gateway's clients have been able to make themselves heard, since its lease last lapsed.
 	// It is zero during a lapse, and for as long as their TCP may still be backing off. It is absent if the agent has seen none.
-	SinceLapse    *int64 `protobuf:"varint,2,opt,name=since_lapse,json=sinceLapse,proto3,oneof" json:"since_lapse,omitempty"`
+	SinceLapse    *int64   `protobuf:"varint,2,opt,name=since_lapse,json=sinceLapse,proto3,oneof" json:"since_lapse,omitempty"`
+	Blocked       []string `protobuf:"bytes,3,rep,name=blocked,proto3" json:"blocked,omitempty"` // of the rest, those to which the host's firewall lets no leg out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1514,13 @@ func (x *Checked) GetSinceLapse() int64 {
 		return *x.SinceLapse
 	}
 	return 0
+}
+
+func (x *Checked) GetBlocked() []string {
+	if x != nil {
+		return x.Blocked
+	}
+	return nil
 }
 
 // Closing says that the application has closed a socket, or its own half of it. Closed may come much later.
@@ -2847,11 +2855,12 @@ const file_worker_proto_rawDesc = "" +
 	"NO_ADDRESS\x10\x02\">\n" +
 	"\x05Check\x12\x1a\n" +
 	"\bbackends\x18\x01 \x03(\tR\bbackends\x12\x19\n" +
-	"\bany_user\x18\x02 \x01(\bR\aanyUser\"]\n" +
+	"\bany_user\x18\x02 \x01(\bR\aanyUser\"w\n" +
 	"\aChecked\x12\x1c\n" +
 	"\tforbidden\x18\x01 \x03(\tR\tforbidden\x12$\n" +
 	"\vsince_lapse\x18\x02 \x01(\x03H\x00R\n" +
-	"sinceLapse\x88\x01\x01B\x0e\n" +
+	"sinceLapse\x88\x01\x01\x12\x18\n" +
+	"\ablocked\x18\x03 \x03(\tR\ablockedB\x0e\n" +
 	"\f_since_lapse\";\n" +
 	"\aClosing\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\x04R\x06socket\x12\x18\n" +

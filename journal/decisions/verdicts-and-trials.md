@@ -41,4 +41,4 @@ A crashed port's new clients wait for the trial of the other ports' clients: a t
 **What is left.**
 - A release that reads or writes, and ends its clients more than a second later, passes. So does one that says goodbye to three clients or fewer, or on a port where a quarter of all connections end each second.
 - Only workers that send `Closing` are judged by what they drop.
-- A drain still exits 0, with `unconfirmed`, if a target's host goes down, or if its agent stays away from before it acknowledged the commit. [A drain must go round such a target](../bugs/H2c-a-target-that-stays-away.md).
+- A drain still exits 0, with `unconfirmed`, if a target's host goes down. [R4b](../bugs/R4b-a-commit-that-nobody-acknowledged.md) says why.

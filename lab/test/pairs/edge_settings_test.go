@@ -55,6 +55,20 @@ func TestTheEdgeRefusesABackendThatTheAgentDoesNotAllow(t *testing.T) {
 	}
 }
 
+func TestARollStopsAtAHostWhoseFirewallBlocksOnlyItsLegs(t *testing.T) {
+	w := newWorldOf(t, lab.Options{Gateways: 2, Fronts: 1, EchoOnly: true, Egress: true}, func(w *world, gateway string) {
+		w.startEdgeWith(gateway, fmt.Sprintf("{listen: ':8000', backend: '%v:%d'}", backbone[0], backendPort), nil)
+	})
+	own := w.MustStatus().Node("gw1").Addrs[0]
+	// The hook waits for the verdict, which a busy host may give later than a roll allows for.
+	hook := fmt.Sprintf(`ip netns exec %s nft 'table ip patch { chain out { type filter hook output priority 0; tcp dport %d ip saddr != %v drop; }; }' &&
+		until %s status | grep -q 'down on gw1'; do sleep 0.2; done`, w.MustStatus().Node("gw1").Netns, backendPort, own, filepath.Join(labtest.BinDir(t), "relay"))
+	r := w.Relay("roll", "gw1", "--reboots=false", "--hook-timeout", patience.String(), "--health-timeout", "5s", "--exec", hook)
+	if r.Code != 1 || !strings.Contains(r.Stderr, "reaches none of its backends") {
+		t.Errorf("the roll says %+v", r)
+	}
+}
+
 func TestNoDrainFillsAGatewayThatIsCutOffFromOneRoute(t *testing.T) {
 	// The route to port 9 is down for all, which must hide nothing.
 	const settings = `listeners:

@@ -37,29 +37,29 @@ type asker struct {
 
 var errUnchecked = errors.New("cannot check that the agent allows the backends")
 
-// forbidden returns errUnchecked if this host has an agent, and it does not answer. With none, nothing is forbidden.
-func (a *asker) forbidden(addresses []string) (all []string, _ error) {
+// ask returns errUnchecked if this host has an agent, and it does not answer. With none, nothing is forbidden.
+func (a *asker) ask(addresses []string) (forbidden, blocked []string, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
 	for some := range slices.Chunk(addresses, maxAsked) {
-		refused, err := workerlink.Forbidden(ctx, agentPath(), &workerlink.Check{AnyUser: a.anyUser, Backends: some})
+		answer, err := workerlink.Ask(ctx, agentPath(), &workerlink.Check{AnyUser: a.anyUser, Backends: some})
 		switch {
 		case err == nil:
 			a.answered.Store(true)
-			all = append(all, refused...)
+			forbidden, blocked = append(forbidden, answer.Forbidden...), append(blocked, answer.Blocked...)
 		case !a.answered.Load() && errors.Is(err, fs.ErrNotExist):
-			return nil, nil
+			return nil, nil, nil
 		case errors.Is(err, workerlink.ErrTooOld), !a.answered.Load() && errors.Is(err, fs.ErrPermission): // waiting would not help
 			a.warning.Do(func() { slog.Warn(errUnchecked.Error(), "error", err) })
-			return nil, nil
+			return nil, nil, nil
 		default:
-			return nil, fmt.Errorf("%w: %w; try again once relay-agent runs", errUnchecked, err)
+			return nil, nil, fmt.Errorf("%w: %w; try again once relay-agent runs", errUnchecked, err)
 		}
 	}
-	return all, nil
+	return forbidden, blocked, nil
 }
 
-// keepAsking has the edge take a backend to be down while the agent forbids it.
+// keepAsking has the edge take a backend to be down while the agent forbids it, or the firewall blocks it.
 func (a *asker) keepAsking(ctx context.Context) {
 	for ctx.Err() == nil {
 		backends := a.edge.Backends()
@@ -67,9 +67,10 @@ func (a *asker) keepAsking(ctx context.Context) {
 		for _, b := range backends {
 			addresses = append(addresses, b.Address())
 		}
-		if refused, err := a.forbidden(addresses); err == nil {
+		if refused, blocked, err := a.ask(addresses); err == nil {
 			for _, b := range backends {
 				b.SetForbidden(slices.Contains(refused, b.Address()))
+				b.SetBlocked(slices.Contains(blocked, b.Address()))
 			}
 		}
 		select {
@@ -93,7 +94,7 @@ func (a *asker) check(routes []edge.Route, found edge.Names) (leavesNone bool, _
 		}
 	}
 	warnOfBackends(addrs)
-	refused, err := a.forbidden(asked)
+	refused, _, err := a.ask(asked)
 	if err != nil && !a.areInUse(asked) {
 		return false, err
 	}

@@ -31,6 +31,7 @@ type Backend struct {
 	// The value is what a pair that moved here has, since no pool chose for it.
 	guests    map[string]*Member
 	forbidden atomic.Bool // the agent would refuse to dial it
+	blocked   atomic.Bool // the host's firewall would let no leg out to it
 
 	pairsNow, downNow prometheus.Gauge
 	failures          prometheus.Counter
@@ -48,6 +49,20 @@ func (b *Backend) SetForbidden(is bool) { b.forbidden.Store(is) }
 
 // IsForbidden returns what was last set.
 func (b *Backend) IsForbidden() bool { return b.forbidden.Load() }
+
+// SetBlocked says whether the host's firewall stops its legs. A check leaves from another address, so it cannot tell.
+func (b *Backend) SetBlocked(is bool) { b.blocked.Store(is) }
+
+// refusal says why no leg to it can be made, if the agent has said so.
+func (b *Backend) refusal() error {
+	switch {
+	case b.IsForbidden():
+		return errForbidden
+	case b.blocked.Load():
+		return errBlocked
+	}
+	return nil
+}
 
 // Release stops counting a pair.
 func (b *Backend) Release() { b.count(-1) }

@@ -14,7 +14,7 @@ func (p *Pool) Report(route string) (all []*workerlink.BackendReport) {
 	}
 	for _, m := range p.members {
 		switch {
-		case m.IsForbidden():
+		case m.refusal() != nil:
 			add(m.backup, m.text, m.Pairs(), workerlink.BackendReport_DOWN)
 		case !m.checked:
 			add(m.backup, m.text, m.Pairs(), workerlink.BackendReport_UNCHECKED)

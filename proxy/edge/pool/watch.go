@@ -24,6 +24,7 @@ const knockTimeout = 2 * time.Second
 var (
 	errNoAddress = errors.New("no backend has an address")
 	errForbidden = errors.New("the agent does not allow it; add it to allow-backend")
+	errBlocked   = errors.New("this host's firewall stops the connections to it from the egress addresses")
 )
 
 // A standing is what a member's checks have found.
@@ -123,9 +124,9 @@ func (m *Member) examine(ctx context.Context, doubted bool) {
 	p.mu.Unlock()
 	var verdict health.Verdict
 	var err error
-	switch {
-	case m.IsForbidden():
-		verdict, err = health.Unreachable, errForbidden
+	switch refusal := m.refusal(); {
+	case refusal != nil:
+		verdict, err = health.Unreachable, refusal
 	case alone && settings.CheckHTTP == "" && settings.BackendTLS == nil:
 		knock, cancel := awake.WithTimeout(ctx, knockTimeout)
 		defer cancel()
@@ -214,8 +215,8 @@ func (m *Member) reach(ctx context.Context) error {
 	m.pool.mu.Lock()
 	settings, is := m.pool.settings, m.standing
 	m.pool.mu.Unlock()
-	if m.IsForbidden() {
-		return errForbidden
+	if err := m.refusal(); err != nil {
+		return err
 	} else if is.verdict != health.Unreachable && (is.checked || settings.BackendTLS == nil) {
 		return reach.Knock(m.text)(ctx)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater/relay/internal/workerlink"
 )
 
-// maxChecked bounds how long one Check keeps the loop.
+// maxChecked bounds how long one Check takes.
 const maxChecked = 4096
 
 // answerCheck lets a worker find out that a backend is not allowed before a client does.
@@ -24,20 +24,21 @@ func (s *workerServer) answerCheck(w *worker, check *workerlink.Check) error {
 		backends = append(backends, backend)
 	}
 	w.user = s.ops.users.withID(w.uid).name
-	answer := call(s.mail, func(l *loop) *workerlink.Checked {
-		dialer, answer := l.dialer.Dialer, &workerlink.Checked{SinceLapse: s.lapses.since()}
-		if check.AnyUser && w.uid == root {
-			dialer.Allowed = dialer.Allowed.ForAnyUser()
-		}
-		for i, backend := range backends {
-			if dialer.Forbids(w.forEgress(), backend) {
-				answer.Forbidden = append(answer.Forbidden, check.Backends[i])
-			}
-		}
-		return answer
-	})
-	if answer != nil { // or the agent is stopping
-		w.send(&workerlink.Message{Body: &workerlink.Message_Checked{Checked: answer}}, workerlink.NoFD)
+	own := call(s.mail, func(l *loop) *dialer { return &l.dialer })
+	if own == nil { // the agent is stopping
+		return nil
 	}
+	dialer, answer := own.Dialer, &workerlink.Checked{SinceLapse: s.lapses.since()}
+	if check.AnyUser && w.uid == root {
+		dialer.Allowed = dialer.Allowed.ForAnyUser()
+	}
+	for i, backend := range backends {
+		if dialer.Forbids(w.forEgress(), backend) {
+			answer.Forbidden = append(answer.Forbidden, check.Backends[i])
+		} else if own.firewall.Blocks(dialer, backend) {
+			answer.Blocked = append(answer.Blocked, check.Backends[i])
+		}
+	}
+	w.send(&workerlink.Message{Body: &workerlink.Message_Checked{Checked: answer}}, workerlink.NoFD)
 	return nil
 }

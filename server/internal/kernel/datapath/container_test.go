@@ -38,7 +38,7 @@ func TestTheHoldOpensWhereSysctlsCannotBeWritten(t *testing.T) {
 
 func TestNoMarkThatAFirewallSeesHasKubeProxysBits(t *testing.T) {
 	const masquerade, drop = 0x4000, 0x8000
-	for _, mark := range []int{MarkDial, MarkSearch, markTrial, markMarker} {
+	for _, mark := range []int{MarkDial, MarkSearch, MarkRehearsal, markTrial, markMarker} {
 		if mark&(masquerade|drop) != 0 {
 			t.Errorf("kube-proxy would act on the mark %#x", mark)
 		}

@@ -8,9 +8,11 @@ import (
 )
 
 // The gate lets a leg's SYN out only with MarkDial. MarkSearch is for a segment that may leave only if its tuple is unused.
+// With MarkRehearsal, none leaves.
 const (
-	MarkDial   = 0x524c1005
-	MarkSearch = 0x524c1006
+	MarkDial      = 0x524c1005
+	MarkSearch    = 0x524c1006
+	MarkRehearsal = 0x524c1012
 )
 
 // setEgress fills both places, with the same prefix if there is only one.

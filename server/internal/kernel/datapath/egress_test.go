@@ -14,6 +14,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidewater/relay/internal/testkit"
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/announce"
 	"github.com/tidewater/relay/server/internal/kernel/repair"
@@ -174,6 +175,37 @@ func TestASearchEndsOnlyADeadGatewaysLeg(t *testing.T) {
 		search(f.peerHost)
 		if _, err := backend.Read(make([]byte, 1)); !errors.Is(err, unix.ECONNRESET) {
 			t.Errorf("the backend read error %v", err)
+		}
+	})
+}
+
+func (f *legFleet) firewallStopsLeg() (stops bool) {
+	f.gateway.Do(func() error { stops = repair.FirewallStops(f.leg.Service, f.leg.Client, MarkRehearsal); return nil })
+	return stops
+}
+
+func TestAFirewallThatDropsTheAnswersToALegIsFound(t *testing.T) {
+	bug, f := testkit.KnownBug(t, "R17b"), newLegFleet(t, flow4.Client)
+	f.gateway.Run("nft", "table inet patch { chain in { type filter hook input priority 0; ip daddr "+egress4.String()+" drop; }; }")
+	if !f.firewallStopsLeg() {
+		bug.Errorf("the gateway would count its backend as reached")
+	}
+}
+
+func TestARehearsalMeetsTheFirewallAndNeverLeaves(t *testing.T) {
+	eachFamily(t, func(t *testing.T, flow steering.Flow) {
+		f := newLegFleet(t, flow.Client)
+		if f.firewallStopsLeg() {
+			t.Error("it finds a firewall where there is none")
+		}
+		if seen := counters(t, f.gate); seen["sent"]+seen["fenced"] > 0 {
+			t.Errorf("the gate took it for a leg's: %v", seen)
+		}
+		wantNoDrops(t, f.front, f.gate)
+		f.gateway.Run("nft", "table inet patch { chain out { type filter hook output priority 0; "+
+			"ip saddr "+egress4.String()+" drop; ip6 saddr "+egress6.String()+" reject; }; }")
+		if !f.firewallStopsLeg() {
+			t.Error("it misses the firewall")
 		}
 	})
 }

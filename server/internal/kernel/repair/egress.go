@@ -20,8 +20,9 @@ var ErrTaken = errors.New("another socket has these addresses")
 const challengePatience = 25 * time.Millisecond
 
 var (
-	ipFreeBind = sockopt{unix.SOL_IP, unix.IP_FREEBIND, "IP_FREEBIND"}
-	dialMark   = sockopt{unix.SOL_SOCKET, unix.SO_MARK, "SO_MARK"}
+	ipFreeBind   = sockopt{unix.SOL_IP, unix.IP_FREEBIND, "IP_FREEBIND"}
+	ipv6FreeBind = sockopt{unix.SOL_IPV6, unix.IPV6_FREEBIND, "IPV6_FREEBIND"}
+	dialMark     = sockopt{unix.SOL_SOCKET, unix.SO_MARK, "SO_MARK"}
 )
 
 // bind is for a socket in repair mode, which no listener and no other connection can keep from its port.
@@ -104,4 +105,26 @@ func (h *Host) Provoke(local, remote netip.AddrPort, mark uint32) error {
 	control.SetLen(unix.CmsgLen(4))
 	packet, to := segment{from: local, to: remote, flags: flagACK}.marshal(), remote.Addr()
 	return unix.Sendmsg(h.family(domainOf(to)).raw, packet, bytesOf(&control), toSockaddr(netip.AddrPortFrom(to, 0)), 0)
+}
+
+// FirewallStops sends a SYN as a dial would, and reports whether this host's firewall has stopped it. TCP never says that.
+// The mark must keep it from leaving.
+func FirewallStops(local, remote netip.AddrPort, mark uint32) bool {
+	fd, err := unix.Socket(domainOf(local.Addr()), unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.IPPROTO_RAW)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	s := &socket{fd: fd}
+	s.set(dialMark, mark)
+	if local.Addr().Is4() {
+		s.set(ipFreeBind, 1)
+	} else {
+		s.set(ipv6FreeBind, 1)
+	}
+	if s.err != nil || unix.Bind(fd, toSockaddr(netip.AddrPortFrom(local.Addr(), 0))) != nil { // so that it takes a leg's route
+		return false
+	}
+	err = unix.Sendto(fd, segment{from: local, to: remote, flags: flagSYN}.marshal(), 0, toSockaddr(netip.AddrPortFrom(remote.Addr(), 0)))
+	return errors.Is(err, unix.EPERM)
 }

@@ -272,4 +272,6 @@ type Egress interface {
 	Connect(ctx context.Context, f steering.Flow, prepare ...func(fd int)) (fd int, err error)
 	// Search has the backend send something, if it has this leg and this gateway does not.
 	Search(steering.Flow) error
+	// Blocks reports whether this host's firewall would stop the SYN of Connect. Nothing leaves the host.
+	Blocks(steering.Flow) bool
 }

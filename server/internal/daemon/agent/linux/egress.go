@@ -89,3 +89,7 @@ func (e linuxEgress) Search(f steering.Flow) error {
 	}
 	return e.repairer.Provoke(f.Service, f.Client, datapath.MarkSearch)
 }
+
+func (linuxEgress) Blocks(f steering.Flow) bool {
+	return repair.FirewallStops(f.Service, f.Client, datapath.MarkRehearsal)
+}

@@ -39,3 +39,4 @@
 #define MARK_SEARCH 0x524c1006
 #define MARK_TRIAL 0x524c1010
 #define MARK_MARKER 0x524c1011
+#define MARK_REHEARSAL 0x524c1012 // a SYN that is sent only to see what the firewall does with it

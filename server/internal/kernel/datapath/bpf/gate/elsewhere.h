@@ -27,6 +27,8 @@ int gate_elsewhere(struct __sk_buff *skb)
 		return counted(DROP_FORGED, DROP);
 	if (skb->ingress_ifindex)
 		return PASS;
+	if (skb->mark == MARK_REHEARSAL)
+		return DROP;
 	__u32 offset = network_offset(skb);
 	if (parse_outbound(skb, offset, &o.flow, &o.tcp, &o.has_data) != STEERED)
 		return PASS;
