@@ -73,3 +73,6 @@ and for a log that is killed between confirming a message and noting it, and the
 By reading, a user who fills `/dev/shm` can leave the log without a note, which now ends nobody; the units' directory is the log's alone. Tests and labs left their notes in `/dev/shm`, and no longer do.
 
 **Review of the note, by running.** A real log was killed 25 times under load, five of them with its note removed. It kept its identity each time.
+
+**A head on a second host** was proposed again in a later review, and was not built. The log knows of no host but its own, and a proxy that could hold the head is the very witness that V54 cuts off.
+So it needs a new setting that names a host, a synced write there before each confirmation, and a start that waits for that host. A NATS with `--replicas 3` is already that.
