@@ -32,6 +32,9 @@ So no wait is long enough. These were weighed again after 0.2.0:
 **No default is both safe and compatible.** A roll that says nothing, and whose host has not booted, must either refill that host or not. The first is this bug. The second stops every roll of 0.2.0 whose hook does not reboot, which its guide allows.
 To ask at a terminal would stop the scripts that are started from one. So V15 stays open until a release may break that use; the change is then to make `checkNoRebootIsDue` ignore the unit.
 
+That change was [built](../patches/V15-always-demanding-the-flag.patch), and does close V15: its test no longer shows it. But a tester's script that rolls with a hook that does not reboot, as the guide allows, then failed.
+Every such roll would stop at its first host, to spare those whose hook both cuts the power later and leaves out the flag that the guide asks for. It was not kept.
+
 ## V42: the far side of a hook that was ended
 
 A roll that is killed, or whose hook times out, cannot end the far side of its `ssh`. The resumed roll ran the hook again, which may have found nothing to do, and refilled the host before the first one rebooted it.

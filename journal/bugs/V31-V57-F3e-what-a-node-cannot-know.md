@@ -12,6 +12,9 @@ A drain exits 0 beside a silent front, which may return with old steering.
 **Left.** Nobody can tell that front from one that is off, and a drain must succeed beside one that is off. A client's packet may reach it before any news does. It can only drop that, or steer it by the old table,
 and either way the client sends again. None is reset. `TestAFrontThatMissedADrainSendsNobodyToThatHost` is expected to fail.
 
+**Tried: to fail the drain until the operator has vouched for that front** ([the patch](../patches/V31-failing-beside-a-silent-front.patch)). `TestADrainOutlastsAFrontThatNobodyHears` then fails at its first drain.
+One front of forty that is off would fail every drain, roll and shutdown of the fleet, and hosts on notice have no operator to ask. What that would spare is a retransmission, which a front's fault is already allowed to cost. It was not kept.
+
 ## V57: a hidden pause
 
 A lease runs by the gateway's clock, so a pause that is hidden from the clock uses none of it. The gate heard of its death only when it asked for a lease, and one that is its own front might never ask.
