@@ -1,6 +1,6 @@
 # T41: closed connections vouched for a bad release
 
-**Found by:** loops of the newest fleet tests, three labs to a pair of cores. `TestNoWayOfMovingHidesABadReleaseOrFeedsIt` failed once in five runs: a drain cut 64 clients off, where 32 are allowed.
+**Found by:** loops of the newest fleet tests, three labs to a pair of cores. `TestNoWayOfMovingHidesABadReleaseOrFeedsIt` failed one of four runs: a drain cut 64 clients off, where 32 are allowed.
 
 **How it showed.** The agents' logs had `moved=72` where every other drain had 8. Just before, the target had been without a worker for a moment, and had lent its buckets back with 16 connections that an earlier bad release had closed.
 

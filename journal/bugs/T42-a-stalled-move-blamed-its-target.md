@@ -4,7 +4,7 @@
 
 ## The move
 
-**How it showed.** `TestAFewPinnedConnectionsDoNotStopARebalance` failed 1 of 9 runs on busy cores, with "1 handoffs are committed, but their targets have not acknowledged them; check that the agent of  runs".
+**How it showed.** `TestAFewPinnedConnectionsDoNotStopARebalance` failed 1 of 10 runs on busy cores, with "1 handoffs are committed, but their targets have not acknowledged them; check that the agent of  runs".
 
 **Cause.** A move gives up 35 s after its last straggler followed, and chose its reason by that instant. Stragglers are offered again each second, so the two fall together: the last offer was committed 8 ms before.
 
