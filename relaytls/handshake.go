@@ -42,7 +42,6 @@ func (c *Conn) takeOver(state tls.ConnectionState, secrets *secrets, wire *tap) 
 	if c.isClient {
 		theirs, ours = ours, theirs
 	}
-	pack(&theirs, &ours)
 	if err := c.setKeys(savedDirection{keys: theirs}, savedDirection{keys: ours}); err != nil {
 		return err
 	}

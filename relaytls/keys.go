@@ -13,15 +13,6 @@ type keys struct {
 	secret  []byte // TLS 1.3 only: what they came from, and what the next ones will
 }
 
-// pack moves both directions' keys into one allocation. By the time of a move they have left the cache, and each would be a miss.
-func pack(a, b *keys) {
-	all := slices.Concat(a.iv, b.iv, a.key, b.key, a.secret, b.secret)
-	for _, part := range []*[]byte{&a.iv, &b.iv, &a.key, &b.key, &a.secret, &b.secret} {
-		n := len(*part)
-		*part, all = all[:n:n], all[n:]
-	}
-}
-
 // trafficKeys expands a TLS 1.3 traffic secret (RFC 8446, section 7.3).
 func (s *suite) trafficKeys(secret []byte) (keys, error) {
 	key, keyErr := s.expandLabel(secret, "key", s.keySize)
