@@ -14,3 +14,16 @@
 - A handoff weighs the routes and the ended connections of its buckets, as in [M4](M4-ended-connections-lengthened-the-freeze.md). It could have 25,000 routes to delete while its clients were frozen.
 
 **Tests.** They are in `failover_giveback_many_test.go`. On the tester's fleet, all 65,536 were back after 11 s, on three busy cores.
+
+**Why a return is slow after many short connections.** A gateway that had answered about 300,000 requests in the last minute took 15 and 20 s to get 4,096 buckets back, on the same cores. We expected it to be waiting for lists, which are asked for once a second.
+A profile showed that it was working. In 14 s the returning agent used 12 s of processor and its successor 10 s, which is about 40 µs on each side for each ended connection.
+
+| share of the agent's time | returning | successor |
+|---|---|---|
+| writing and deleting routes in the gate | 14% | 24% |
+| the copy of the routes that the agent keeps in a file | 17% | 19% |
+| the gate's map of ended connections | 7% | 8% |
+| asking the kernel about each listed flow | 15% | |
+| collecting garbage | 13% | 11% |
+
+No part is large enough to mend alone. The gain would come from giving no route to what has ended, which [we chose against](../decisions/room-in-the-gate.md). The clients are served all the while, and the wait no longer costs a bucket.

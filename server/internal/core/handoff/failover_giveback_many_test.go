@@ -34,6 +34,7 @@ func acceptLatest(n *Node) {
 func giveBackFor(n *Node, d time.Duration, refuses steering.Peer) int {
 	before := n.ownedCount
 	for now := retryInterval; now < retryInterval+d; now += briskTick {
+		n.Step(now, Published{n.publishing.version})
 		if n.Step(now, Tick{}); n.running(ordered) == 0 {
 			continue
 		} else if s := n.sources[len(n.sources)-1]; s.peer == refuses {
@@ -91,7 +92,7 @@ func TestEmptyBucketsGoBackWithNoPauseUntilTooManyWaitForTheStore(t *testing.T) 
 	}
 	const rounds = 10
 	if gone := giveBackFor(owing(20_000, there), rounds*retryInterval, elsewhere); gone > (giveBackHandoffs+rounds)*giveBackWeight {
-		t.Errorf("%d went with no word from the store", gone)
+		t.Errorf("%d went with no Ack", gone)
 	}
 }
 
@@ -106,7 +107,7 @@ func TestARoundOfGivingBackMovesFewConnections(t *testing.T) {
 
 func TestNoGatewayWaitsForAnotherToTakeItsBucketsBack(t *testing.T) {
 	for _, refuses := range []steering.Peer{there, elsewhere} {
-		if gone := giveBackFor(owing(2*giveBackWeight, there, elsewhere), 4*retryInterval, refuses); gone != 2*giveBackWeight {
+		if gone := giveBackFor(owing(4*giveBackWeight, there, elsewhere), 8*retryInterval, refuses); gone != 4*giveBackWeight {
 			t.Errorf("%v refuses, and the other has %d back", refuses, gone)
 		}
 	}

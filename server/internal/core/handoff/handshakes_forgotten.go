@@ -18,7 +18,7 @@ func (n *Node) makeRoom(b *bucket) bool {
 	switch {
 	case b.route.Kind == steering.InHandoff:
 		return true // it takes no more SYNs, so these are its last
-	case len(b.entries) >= maxBucketFlows:
+	case len(b.entries)-b.tally.ended >= maxBucketFlows: // or many short connections would pass for a flood
 		oldest = find(b.entries, (*entry).evictable)
 	case n.handshakes >= maxHandshakes && n.line.Len() >= minHandshakes:
 		oldest = n.oldestHandshake()

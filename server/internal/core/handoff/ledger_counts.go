@@ -11,6 +11,7 @@ type tally struct {
 	unfinished int // of those, the handshakes
 	over       int // and those that are gone
 	held       int // by a handoff, one by one
+	ended      int
 	stayed     int // served, and did not move at their last try
 }
 
@@ -20,6 +21,9 @@ func (t *tally) count(e *entry, by int) {
 	}
 	if e.state == served && e.stays.Given() {
 		t.stayed += by
+	}
+	if e.state == ended {
+		t.ended += by
 	}
 	if !e.pinned() {
 		return

@@ -50,6 +50,11 @@ func (l *ledger) standsInFor(b *bucket) (all []Ended) {
 	return all
 }
 
+// endedIn counts those of which b's next owner would be told.
+func (l *ledger) endedIn(b *bucket) int {
+	return b.tally.ended + len(b.ended) + len(l.stillLingering(b))
+}
+
 func (l *ledger) keepEnded(all ...Ended) {
 	if len(all) == 0 {
 		return

@@ -127,13 +127,10 @@ func (n *Node) Loads() []steering.Load {
 
 // load counts all that a handoff of b would carry.
 func (n *Node) load(b *bucket) steering.Load {
-	l := steering.Load{Bucket: b.id, Conns: b.movers(), Worker: uint64(b.firstWorker()), Ended: len(b.ended) + len(n.stillLingering(b))}
+	l := steering.Load{Bucket: b.id, Conns: b.movers(), Worker: uint64(b.firstWorker()), Ended: n.endedIn(b)}
 	for _, e := range b.entries {
-		switch e.state {
-		case handshaking, away:
+		if e.state == handshaking || e.state == away {
 			l.Strays++
-		case ended:
-			l.Ended++
 		}
 	}
 	return l

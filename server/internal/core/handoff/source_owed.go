@@ -70,6 +70,7 @@ func (r Relieved) apply(n *Node) {
 // letGo frees b from a committed handoff, whose sockets must be gone. The store goes on saying
 // that the target may have connections of b, so that no successor resets them.
 func (s *source) letGo(b *bucket) {
+	s.endTimeWaits(len(s.timeWaits))
 	if s.gave {
 		s.given = appendNew(s.given, b.intent.Claim)
 	}

@@ -185,6 +185,7 @@ func (s *source) gather(others []*bucket) {
 }
 
 // sharers counts the stragglers that b would bring to a follow-up, or returns zero if any could keep another bucket's waiting.
+// Those that have ended add to that, since each has a route to change.
 func (n *Node) sharers(b *bucket) (count int) {
 	if b.apart || b.hasOpenings || b.tally.onlyOfAFlood() {
 		return 0
@@ -198,7 +199,10 @@ func (n *Node) sharers(b *bucket) (count int) {
 			count += len(e.group.members)
 		}
 	}
-	return count
+	if count == 0 {
+		return 0
+	}
+	return count + b.tally.ended/steering.WritesPerConn
 }
 
 // hasNews reports whether b's owner should be told which stragglers are left. Those of a flood end

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/server/internal/core/reason"
+	"github.com/tidewater/relay/server/internal/core/steering"
 )
 
 // scattered returns a Node that has two stragglers in each of so many buckets.
@@ -34,6 +35,19 @@ func followUpSizes(n *Node, now time.Duration) (sizes []int) {
 func TestFollowUpsTakeSeveralBucketsUnderABound(t *testing.T) {
 	n := scattered(maxFollowUps*followUpSize/2 + 1)
 	if got := followUpSizes(n, 0); !slices.Equal(got, slices.Repeat([]int{followUpSize / 2}, maxFollowUps)) {
+		t.Errorf("the follow-ups have %v buckets", got)
+	}
+}
+
+func TestAFollowUpWeighsTheStragglersThatHaveEnded(t *testing.T) {
+	n := scattered(4)
+	for id := range steering.Bucket(4) {
+		b := n.bucket(id)
+		for _, f := range endIn(n, b, followUpSize/2*steering.WritesPerConn) {
+			n.pin(b.entry(f))
+		}
+	}
+	if got := followUpSizes(n, 0); !slices.Equal(got, []int{1, 1, 1, 1}) {
 		t.Errorf("the follow-ups have %v buckets", got)
 	}
 }

@@ -41,12 +41,8 @@ func TestAFloodMakesHandoffsSmaller(t *testing.T) {
 
 func TestEndedConnectionsMakeHandoffsSmaller(t *testing.T) {
 	const each = 100
-	loads := make([]steering.Load, 1000)
-	for i := range loads {
-		loads[i] = steering.Load{Bucket: steering.Bucket(i), Ended: each}
-	}
-	joined, _ := newPlan(placement.Spread(loads, []placement.Target{{}}, grain)).next(anyShare).join(pace.Batch, math.MaxInt)
-	if ended := len(joined.Buckets) * each; ended > pace.Batch*steering.WritesPerConn {
-		t.Errorf("one handoff carries %d", ended)
+	batches := placement.Spread(slices.Repeat([]steering.Load{{Ended: each}}, 1000), []placement.Target{{}}, grain)
+	if joined, _ := newPlan(batches).next(anyShare).join(pace.Batch, math.MaxInt); len(joined.Buckets)*each > pace.Batch*steering.WritesPerConn {
+		t.Errorf("one handoff has %d buckets", len(joined.Buckets))
 	}
 }
