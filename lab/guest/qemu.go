@@ -3,6 +3,7 @@ package guest
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -14,6 +15,9 @@ import (
 
 // processor lacks CMPXCHG16B, which corrupts the flags in QEMU 7.2. See journal/bugs/T10-an-oops-in-a-guest.md.
 const processor = "qemu64,cx16=off"
+
+// favour is the niceness of a [Guest] that is Favoured.
+const favour = -15
 
 func (g *Guest) command(k Kernel) *exec.Cmd {
 	options := "console=ttyS0 quiet loglevel=4 panic=-1 net.ifnames=0 no_timer_check"
@@ -51,7 +55,7 @@ func (g *Guest) start(qemu *exec.Cmd) error {
 		return err
 	}
 	defer log.Close()
-	qemu.Stderr, qemu.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	qemu.Stderr, qemu.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: g.Favoured}
 	requests, errIn := qemu.StdinPipe()
 	answers, errOut := qemu.StdoutPipe()
 	if err := errors.Join(errIn, errOut); err != nil {
@@ -62,11 +66,14 @@ func (g *Guest) start(qemu *exec.Cmd) error {
 		runtime.LockOSThread()
 		defer close(statuses)
 		if g.Favoured {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -15) // QEMU inherits it; without it, it is only slower
+			_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), favour) // QEMU inherits it; without it, it is only slower
 		}
 		err := qemu.Start()
 		if started <- err; err != nil {
 			return
+		}
+		if g.Favoured { // Linux may share a core out by session first, and each of the lab's daemons has one
+			_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", qemu.Process.Pid), fmt.Append(nil, favour), 0)
 		}
 		for lines := bufio.NewScanner(answers); lines.Scan(); {
 			statuses <- strings.TrimSpace(lines.Text())
