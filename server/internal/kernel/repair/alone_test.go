@@ -17,7 +17,9 @@ func TestByRepairAlone(t *testing.T) {
 	}
 	for _, test := range []func(*testing.T){
 		TestTwins,
-		TestTenThousandMoves,
+		TestTenThousandMovesInMilliseconds,
+		TestTenThousandMovesInMicroseconds,
+		TestTenThousandMovesOverdue,
 		TestALongFreezeOutlastsTheSocketsTimeouts,
 		TestADormantSocketOutlastsTheRetriesOfItsHost,
 		TestAMoveLeavesASmallBufferItsWindow,

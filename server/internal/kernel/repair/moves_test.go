@@ -12,33 +12,32 @@ var emulated = os.Getenv("RELAY_TEST_EMULATED") != ""
 // maxPreempted is the most that is taken off a move's gain for slow dumps. Beyond it, the dump itself has become slow.
 const maxPreempted = 500 * time.Microsecond
 
-func TestTenThousandMoves(t *testing.T) {
-	t.Parallel()
-	for name, tc := range map[string]struct {
-		addressing
-		microseconds, overdue bool
-	}{"milliseconds": {ipv4, false, false}, "microseconds": {ipv6, true, false}, "overdue": {ipv4, true, true}} {
-		if tc.overdue && emulated {
-			continue // there, flights are overdue by themselves
-		}
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFleet(t, tc.addressing)
-			f.reshape(shape{rtt: 2 * time.Millisecond})
-			c := f.dial()
-			if tc.microseconds {
-				s := c.server.socket()
-				s.enterRepair()
-				s.set(tcpTimestamp, s.get(tcpTimestamp)|1)
-				s.leaveRepair()
-				c.must(s.err)
-			}
-			c.exchange(2000)
-			c.expect("microsecond ticks", c.clock()&1, count(tc.microseconds && c.on.microseconds))
-			c.moveOften(10_000, tc.overdue)
-			c.finish()
-		})
+// Each is a test of its own, so that each gets a guest to itself. Together they could outlast its patience.
+func TestTenThousandMovesInMilliseconds(t *testing.T) { moveTenThousandTimes(t, ipv4, false, false) }
+func TestTenThousandMovesInMicroseconds(t *testing.T) { moveTenThousandTimes(t, ipv6, true, false) }
+
+func TestTenThousandMovesOverdue(t *testing.T) {
+	if !emulated { // there, flights are overdue by themselves
+		moveTenThousandTimes(t, ipv4, true, true)
 	}
+}
+
+func moveTenThousandTimes(t *testing.T, a addressing, microseconds, overdue bool) {
+	t.Parallel()
+	f := newFleet(t, a)
+	f.reshape(shape{rtt: 2 * time.Millisecond})
+	c := f.dial()
+	if microseconds {
+		s := c.server.socket()
+		s.enterRepair()
+		s.set(tcpTimestamp, s.get(tcpTimestamp)|1)
+		s.leaveRepair()
+		c.must(s.err)
+	}
+	c.exchange(2000)
+	c.expect("microsecond ticks", c.clock()&1, count(microseconds && c.on.microseconds))
+	c.moveOften(10_000, overdue)
+	c.finish()
 }
 
 // moveOften keeps a connection busy while it moves. A slow machine lengthens dumps and round
