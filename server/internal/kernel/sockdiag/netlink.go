@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -77,4 +81,55 @@ func (c *Conn) exchangeRaw(kind, flags int, body []byte, visit func(reply []byte
 	req.Sockets = c.sockets
 	req.AddRawData(body)
 	return req.ExecuteIter(unix.NETLINK_SOCK_DIAG, 0, visit)
+}
+
+// readDump is exchange for a dump, through one buffer, so visit must not keep a reply's attributes. Package nl
+// leaves 500 bytes of garbage for each socket, and a full gateway would collect twice as its drain began.
+func (c *Conn) readDump(req request, visit func(reply)) error {
+	handle := c.sockets[unix.NETLINK_SOCK_DIAG]
+	ask := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
+	ask.AddRawData(req.marshal())
+	ask.Seq = atomic.AddUint32(&handle.Seq, 1)
+	handle.Socket.Lock()
+	defer handle.Socket.Unlock()
+	if err := handle.Socket.Send(ask); err != nil {
+		return err
+	}
+	var short error
+	for buf := make([]byte, nl.RECEIVE_BUFFER_SIZE); ; {
+		n, err := unix.Read(handle.Socket.GetFd(), buf) // the kernel makes each datagram as the last is read
+		if err != nil {
+			return err
+		}
+		for m := range messagesIn(buf[:n]) {
+			if m.Header.Seq != ask.Seq {
+				continue
+			} else if m.Header.Type == unix.NLMSG_DONE || m.Header.Type == unix.NLMSG_ERROR {
+				return cmp.Or(errorIn(m), short)
+			}
+			r, err := parseReply(m.Data)
+			if short = cmp.Or(short, err); short == nil {
+				visit(r)
+			}
+		}
+	}
+}
+
+// messagesIn takes a datagram of the kernel's.
+func messagesIn(datagram []byte) iter.Seq[syscall.NetlinkMessage] {
+	return func(visit func(syscall.NetlinkMessage) bool) {
+		for rest := datagram; len(rest) >= unix.NLMSG_HDRLEN; {
+			header := *(*syscall.NlMsghdr)(unsafe.Pointer(&rest[0]))
+			length := min(max(int(header.Len), unix.NLMSG_HDRLEN), len(rest))
+			if !visit(syscall.NetlinkMessage{Header: header, Data: rest[unix.NLMSG_HDRLEN:length]}) {
+				return
+			}
+			rest = after(rest, length)
+		}
+	}
+}
+
+// after skips a message or an attribute, and its padding.
+func after(data []byte, length int) []byte {
+	return data[min((length+unix.NLMSG_ALIGNTO-1)&^(unix.NLMSG_ALIGNTO-1), len(data)):]
 }

@@ -125,7 +125,7 @@ func (c *Conn) dumpWith(extensions uint8, states uint32, visit func(reply)) erro
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
 		req := newRequest(family)
 		req.States, req.Extensions = states, extensions
-		if err := c.exchange(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, req, visit); err != nil {
+		if err := c.readDump(req, visit); err != nil {
 			return fmt.Errorf("listing sockets: %w", err)
 		}
 	}
