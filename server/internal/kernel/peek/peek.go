@@ -90,7 +90,9 @@ type Reader struct {
 	marks   *ebpf.Map
 	problem error // why there is no program
 
-	mu      sync.Mutex
+	free chan uint32 // batches
+
+	mu      sync.RWMutex
 	program *ebpf.Program
 	memory  []byte
 }
@@ -124,7 +126,11 @@ func (r *Reader) load(spec *ebpf.CollectionSpec) error {
 		return err
 	}
 	defer loaded.Close()
-	if r.memory, err = unix.Mmap(loaded.Maps["batch"].FD(), 0, int(unsafe.Sizeof(batch{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	r.free = make(chan uint32, spec.Maps["batch"].MaxEntries)
+	for which := range uint32(cap(r.free)) {
+		r.free <- which
+	}
+	if r.memory, err = unix.Mmap(loaded.Maps["batch"].FD(), 0, cap(r.free)*int(unsafe.Sizeof(batch{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
 		return err
 	}
 	r.program = loaded.DetachProgram("peek")
@@ -134,7 +140,7 @@ func (r *Reader) load(spec *ebpf.CollectionSpec) error {
 // Problem says why Read always fails here, or is nil.
 func (r *Reader) Problem() error { return r.problem }
 
-// Close waits for a Read that is under way.
+// Close waits for the Reads that are under way.
 func (r *Reader) Close() (err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -147,25 +153,30 @@ func (r *Reader) Close() (err error) {
 
 var errClosed = errors.New("the reader of sockets is closed")
 
+// skb is the start of struct __sk_buff.
+type skb struct{ Len, Type, Mark uint32 }
+
 // anyPacket is what the program is run on. It does not look.
 var anyPacket [64]byte
 
 // Read fills in the sockets' Facts. Unless mark is zero, each that is found is given that mark, or else is Busy.
 func (r *Reader) Read(sockets []Socket, mark uint64) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mu.RLock()
+	defer r.mu.RUnlock()
 	if r.problem != nil {
 		return r.problem
 	} else if r.memory == nil {
 		return errClosed
 	}
-	b := (*batch)(unsafe.Pointer(&r.memory[0]))
+	which := <-r.free
+	defer func() { r.free <- which }()
+	b := (*batch)(unsafe.Pointer(&r.memory[uintptr(which)*unsafe.Sizeof(batch{})]))
 	for some := range slices.Chunk(sockets, room) {
 		b.mark, b.count = mark, uint64(len(some))
 		for i := range some {
 			b.questions[i].ask(&some[i])
 		}
-		if _, err := r.program.Run(&ebpf.RunOptions{Data: anyPacket[:]}); err != nil {
+		if _, err := r.program.Run(&ebpf.RunOptions{Data: anyPacket[:], Context: &skb{Mark: which}}); err != nil {
 			return err
 		}
 		for i := range some {

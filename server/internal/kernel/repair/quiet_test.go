@@ -1,7 +1,10 @@
 package repair
 
 import (
+	"errors"
 	"reflect"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -199,5 +202,33 @@ func TestAQuietSocketSendsTheACKThatItsFenceDropped(t *testing.T) {
 		c.openGate()
 		c.on.ThawQuiet(p.read(c))
 		f.eventually("the ACK", func() bool { return c.client.unacknowledged() == 0 })
+	})
+}
+
+func TestThreadsThatReadAtOnceEachGetTheirOwnAnswers(t *testing.T) {
+	inEachFamily(t, func(f *fleet) {
+		p, c := f.newPeeker(), f.dial()
+		named := *p.read(c)
+		var readers sync.WaitGroup
+		for i := range 12 {
+			readers.Go(func() {
+				err := c.on.Enter(func() error {
+					for range 10 {
+						all := slices.Repeat([]peek.Socket{{Local: named.Local, Remote: named.Remote, Cookie: named.Cookie + uint64(i%2)}}, 100)
+						if err := p.Read(all, 0); err != nil {
+							return err
+						}
+						if slices.ContainsFunc(all, func(s peek.Socket) bool { return (s.Condition == peek.Absent) != (i%2 == 1) }) {
+							return errors.New("it got another's answer")
+						}
+					}
+					return nil
+				})
+				if err != nil {
+					f.Errorf("reader %d: %v", i, err)
+				}
+			})
+		}
+		readers.Wait()
 	})
 }

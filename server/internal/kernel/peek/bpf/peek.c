@@ -50,10 +50,11 @@ struct batch {
 	struct facts facts[ROOM];
 };
 
+// Several threads may run the program at once. The packet's mark says which batch is the caller's.
 struct {
 	__uint(type, BPF_MAP_TYPE_ARRAY);
 	__uint(map_flags, BPF_F_MMAPABLE);
-	__uint(max_entries, 1);
+	__uint(max_entries, 4);
 	__type(key, __u32);
 	__type(value, struct batch);
 } batch SEC(".maps");
@@ -174,8 +175,8 @@ static __always_inline enum condition examine(struct bpf_sock *found, const stru
 // peek_one is not inlined, so that the verifier goes through it only once.
 __noinline int peek_one(struct __sk_buff *skb, __u32 i)
 {
-	__u32 only = 0;
-	struct batch *b = bpf_map_lookup_elem(&batch, &only);
+	__u32 which = skb->mark;
+	struct batch *b = bpf_map_lookup_elem(&batch, &which);
 	if (!b || i >= ROOM || i >= b->count)
 		return 0;
 	struct question *q = &b->questions[i];
