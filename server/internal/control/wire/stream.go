@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater/relay/internal/delay"
+	"github.com/tidewater/relay/internal/scratch"
 	"github.com/tidewater/relay/server/internal/control/pki"
 	"github.com/tidewater/relay/server/internal/core/fleet"
 	"github.com/tidewater/relay/server/internal/core/handoff"
@@ -146,7 +147,7 @@ type stream struct {
 type parcel struct {
 	handoff.Message
 	tag, size uint32
-	rest      []byte
+	all, rest []byte // its encoding, until that has been written
 	repeated  bool
 }
 
@@ -248,8 +249,8 @@ func (s *stream) write(ctx context.Context, conn *tls.Conn) {
 		s.mu.Unlock()
 		for _, p := range fresh {
 			prepare, _ := p.Body.(handoff.Prepare)
-			p.rest = appendMessage(make([]byte, 0, 256+prepare.Size()+80*len(prepare.Conns)), p.Message, agreed)
-			p.tag, p.size, tag = tag, uint32(len(p.rest)), tag+1
+			p.all = appendMessage(scratch.Get(256+prepare.Size()+80*len(prepare.Conns)), p.Message, agreed)
+			p.rest, p.tag, p.size, tag = p.all, tag, uint32(len(p.all)), tag+1
 		}
 		if frames = s.nextFrames(frames[:0], len(fresh)); len(frames) > 0 {
 			if _, err := conn.Write(frames); err != nil {
@@ -286,13 +287,14 @@ func (s *stream) nextFrames(frames []byte, encoded int) []byte {
 
 func (s *stream) appendFrameLocked(frames []byte, p *parcel) []byte {
 	piece := p.rest[:min(len(p.rest), maxPiece)]
+	frames = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(frames, p.tag), p.size), piece...)
 	if p.rest = p.rest[len(piece):]; len(p.rest) > 0 {
 		s.inPieces = append(s.inPieces, p)
 	} else {
-		p.rest, s.written = nil, append(s.written, p)
+		scratch.Put(p.all)
+		p.all, p.rest, s.written = nil, nil, append(s.written, p)
 	}
-	frames = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(frames, p.tag), p.size)
-	return append(frames, piece...)
+	return frames
 }
 
 func (s *stream) readAnswers(conn io.Reader) error {
