@@ -13,14 +13,14 @@ import (
 // An Outcome is how an operation went, as its operator would see it.
 type Outcome struct {
 	Reported fleet.Outcome `json:"reported"` // by the commands themselves
-	// These count from the opening of the window, so they include starting the command.
+	// These include starting the command. Seconds is the longest drain's, and PoweredOff counts from the opening of the window.
 	Seconds    float64 `json:"seconds"`
 	PoweredOff float64 `json:"powered_off_seconds"`
 	Error      string  `json:"error,omitempty"`
 }
 
 func (o *Outcome) add(reported fleet.Outcome, began time.Time, err error) {
-	o.Seconds = time.Since(began).Seconds()
+	o.Seconds = max(o.Seconds, time.Since(began).Seconds())
 	o.Reported.Moved += reported.Moved
 	o.Reported.Aborted += reported.Aborted
 	o.Reported.Remaining, o.Reported.Seconds = reported.Remaining, max(o.Reported.Seconds, reported.Seconds)
@@ -48,7 +48,9 @@ func (r *run) drainAndPowerOff(ctx context.Context) (outcome Outcome) {
 		outcome.PoweredOff = time.Since(began).Seconds()
 		outcome.fail(err)
 	}
-	for _, gateway := range r.drained() {
+	for i, gateway := range r.drained() {
+		warnedAfter := r.Apart * time.Duration(i) / time.Duration(max(r.Drains-1, 1))
+		time.Sleep(time.Until(began.Add(warnedAfter)))
 		if r.Notice > 0 {
 			drains.Go(func() {
 				select {
@@ -66,7 +68,7 @@ func (r *run) drainAndPowerOff(ctx context.Context) (outcome Outcome) {
 			}
 			reported, err := r.drain(drainCtx, gateway, progress)
 			mu.Lock()
-			outcome.add(reported, began, err)
+			outcome.add(reported, began.Add(warnedAfter), err)
 			outcome.fail(r.noteOperated(ctx, gateway))
 			mu.Unlock()
 			if err == nil && r.Notice == 0 {

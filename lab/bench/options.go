@@ -37,6 +37,8 @@ type Options struct {
 	Moves       int           `json:"moves,omitempty"` // and do so this many times, back to back
 	Drains      int           `json:"drains"`          // of this many gateways at once
 	Full        bool          `json:"full"`            // and each has about as many connections as the source
+	Even        bool          `json:"even"`            // and so has every other gateway
+	Apart       time.Duration `json:"apart_ns"`        // from the first drain's start to the last one's
 	KillTarget  bool          `json:"kill_target"`     // one dies as a burst strikes
 	Busy        int           `json:"busy"`            // clients besides, which mostly start on the source
 	Shared      bool          `json:"shared_cores"`    // no node gets cores of its own
@@ -99,7 +101,9 @@ func (o Options) Validate() error {
 		return errors.New("a move takes no more connections than there are, and cannot be paced")
 	case o.Notice > 0 && (!m.moves || o.Move > 0 || o.Within > 0):
 		return errors.New("a notice needs a drain that is not paced")
-	case o.Full && (!m.moves || o.Move > 0 || o.echo()):
+	case o.Even && (o.Full || o.Bystanders > 0):
+		return errors.New("an even fleet has as many connections on every gateway, so the others' cannot be chosen")
+	case (o.Full || o.Even) && (!m.moves || o.Move > 0 || o.echo()):
 		return errors.New("only a drain of Tidewater can have several full gateways")
 	case o.Connections < 1:
 		return errors.New("there must be at least one connection")
@@ -119,7 +123,7 @@ func (o Options) Validate() error {
 		return errors.New("a round must last a second or more, at a positive rate")
 	case !o.echo() && (o.Workload.Size < 100 || o.Workload.Size > 8000):
 		return errors.New("the mean size must be from 100 to 8000 bytes")
-	case min(o.Window, o.Within, o.Notice, o.Workload.RequestEvery, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
+	case min(o.Window, o.Within, o.Notice, o.Apart, o.Workload.RequestEvery, o.Fleet.SteeringSkew, o.Path.RTT, o.Path.Jitter) < 0,
 		min(o.Busy, o.Bystanders, o.Fleet.Stores, o.Fleet.Workers, o.Fleet.Buckets, o.Workload.Topics) < 0, min(o.Churn, o.Path.LossPercent) < 0:
 		return errors.New("no time, count or rate may be negative")
 	case 2*o.resolved().Window > client.MaxRun-10*time.Minute:
@@ -137,6 +141,10 @@ func (o Options) Validate() error {
 
 // resolved fills in the options that were left at zero from the others.
 func (o Options) resolved() Options {
+	if o.Even {
+		o.Bystanders = o.Connections * (o.Fleet.Gateways - 1)
+		o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max((o.Connections+o.Bystanders)/60, 8), 1000))
+	}
 	if !o.echo() {
 		o.Bystanders = cmp.Or(o.Bystanders, max(o.Connections/10, 10*(o.Fleet.Gateways-1)))
 		o.Workload.Topics = cmp.Or(o.Workload.Topics, min(max(o.Connections/60, 8), 1000))
@@ -153,7 +161,7 @@ func (o Options) resolved() Options {
 	}
 	o.Fleet.Clients = 2 // one for the audience, one for the publishers
 	drain := cmp.Or(o.Within, o.Notice, time.Duration(cmp.Or(o.Move*o.Moves, o.Connections))*time.Second/slowDrain)
-	o.Window = cmp.Or(o.Window, drain+o.Fleet.SteeringSkew+powerOff+aftermath)
+	o.Window = cmp.Or(o.Window, o.Apart+drain+o.Fleet.SteeringSkew+powerOff+aftermath)
 	o.Window = divideUp(o.Window, o.Workload.Round) * o.Workload.Round
 	return o
 }

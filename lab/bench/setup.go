@@ -66,6 +66,9 @@ func (r *run) populate(ctx context.Context) error {
 	}
 	r.say("connecting %d clients to %s, and about %d to the other gateways", r.Connections, source, r.Bystanders)
 	steps := []func(context.Context) error{r.fillSource, r.shedBystanders, r.topUpSource}
+	if r.Even {
+		steps = []func(context.Context) error{r.fillEvenly, r.topUpSource}
+	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
@@ -102,6 +105,14 @@ func (r *run) fillSource(ctx context.Context) error {
 		if _, err := r.load.Subscribe(ctx, others*r.Connections); err != nil {
 			return err
 		}
+	}
+	return r.load.AddBusy(ctx, r.Busy)
+}
+
+// fillEvenly leaves the buckets as the lab dealt them.
+func (r *run) fillEvenly(ctx context.Context) error {
+	if _, err := r.load.Subscribe(ctx, r.Connections+r.Bystanders); err != nil {
+		return err
 	}
 	return r.load.AddBusy(ctx, r.Busy)
 }
@@ -150,7 +161,11 @@ func (r *run) topUpSource(ctx context.Context) error {
 		if try == maxTries {
 			return fmt.Errorf("only %d of %d connections would land on %s", held, r.Connections, source)
 		}
-		census, err = r.load.Subscribe(ctx, r.Connections-held)
+		more := r.Connections - held
+		if r.Even { // so few of them land on the source
+			more *= r.Fleet.Gateways
+		}
+		census, err = r.load.Subscribe(ctx, more)
 		held += census[source]
 	}
 	return err
@@ -158,7 +173,7 @@ func (r *run) topUpSource(ctx context.Context) error {
 
 // full are the gateways that the clients are put on, and spare the rest.
 func (r *run) full() []string {
-	if r.Full {
+	if r.Full || r.Even {
 		return r.drained()
 	}
 	return []string{source}

@@ -71,6 +71,8 @@ func addBenchFlags(cmd *cobra.Command, o *bench.Options) {
 	f.IntVar(&o.Moves, "moves", o.Moves, "repeat --move this many times, back to back")
 	f.IntVar(&o.Drains, "drains", o.Drains, "drain this many gateways at once")
 	f.BoolVar(&o.Full, "full", false, "put about as many connections on each gateway that is drained")
+	f.BoolVar(&o.Even, "even", false, "put about as many connections on every gateway")
+	f.DurationVar(&o.Apart, "apart", 0, "with --drains: warn the last this long after the first")
 	f.DurationVar(&o.Notice, "notice", 0, "give the drain this deadline, and cut the power then, whatever it says")
 	// This shows what a target's death costs the source's clients: at most 134 ms with 60,000, and 6.9 s in one small run. It is off since the
 	// target's own are lost. Use it after a change to aborts. See journal/measurements/targets-3.md.
