@@ -107,7 +107,7 @@ func TestASourceKeepsAnAccountOfItsReceipts(t *testing.T) {
 	expect("overdue", Account{Unconfirmed: 1, Unanswered: 1})
 	hear(n, 7, Receipt{Served: 1})
 	hear(n, 7, Receipt{Served: 1})
-	expect("served", Account{Window: Window{Served: 1}, Watched: 1, OnTrial: 1})
+	expect("served", Account{Window: Window{Served: 1}, Watched: 1, OnTrial: 1, TrialLeft: trialTime})
 	n.Step(ReceiptTimeout, passed(7, 1))
 	expect("after its trial", Account{Window: Window{Served: 1}})
 	n.Step(ReceiptTimeout, OpenAccounts{})

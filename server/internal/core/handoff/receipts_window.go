@@ -34,6 +34,8 @@ type Account struct {
 	Window
 	Watched int // those that are served, and whose trial is not over
 	OnTrial int // those of them that have yet to show that more may follow
+	// TrialLeft is the least time until none is Watched.
+	TrialLeft time.Duration
 
 	Ended       int
 	Why         reason.Reason // they ended
@@ -96,7 +98,7 @@ func (a *account) summary(now time.Duration) Account {
 				out.Awaited += r.conns
 			}
 		case now < r.takenUpAt+LongestTrial+ReceiptTimeout:
-			out.Watched += r.conns - r.ended
+			out.Watched, out.TrialLeft = out.Watched+r.conns-r.ended, max(out.TrialLeft, r.takenUpAt+trialTime-now)
 			if !a.proven {
 				out.OnTrial += r.tried()
 			}

@@ -83,6 +83,9 @@ func (op *Operation) hearTargets(ctx context.Context, insist bool) error {
 
 var noFinding = reason.NoWorker.Because("its agent has no word of them from its servers; look in their logs")
 
+// These bound the time between two questions to a target.
+const shortestPause, longestPause = 5 * time.Millisecond, 200 * time.Millisecond
+
 // askTarget cuts a trial short if time is, since those connections have been taken up. No time settles any other.
 func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool) error {
 	begun, patience := time.Now(), handoff.ResumePatience
@@ -91,7 +94,7 @@ func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool
 	}
 	var doubt reason.Reason
 	var away bool
-	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
+	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		a, err := op.gateway.Arrivals(ctx, g.Addr)
 		account := op.gateway.Accounts()[g.Addr]
 		switch away = err != nil; {
@@ -112,6 +115,9 @@ func (op *Operation) askTarget(ctx context.Context, g fleet.Gateway, insist bool
 		settled := err == nil && a.Resuming+account.Unanswered+account.OnTrial == 0 && (!insist || account.Watched == 0)
 		if !doubt.Given() && (settled || time.Since(begun) >= patience) {
 			break
+		}
+		if err == nil && insist && account.Unanswered == 0 && account.TrialLeft > 0 { // no answer can settle it sooner
+			pause = max(min(account.TrialLeft, longestPause, patience-time.Since(begun)), shortestPause)
 		}
 		if sleep(ctx, pause); ctx.Err() != nil {
 			break

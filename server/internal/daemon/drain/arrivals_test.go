@@ -91,6 +91,34 @@ func TestADrainWaitsForItsLastTrial(t *testing.T) {
 	})
 }
 
+// A tryingGateway's target watches a connection until then.
+type tryingGateway struct {
+	mutedGateway
+	asked *int
+}
+
+func (g tryingGateway) Accounts() map[netip.Addr]handoff.Account {
+	if left := time.Until(g.until); left > 0 {
+		return map[netip.Addr]handoff.Account{{}: {Watched: 1, TrialLeft: left}}
+	}
+	return nil
+}
+
+func (g tryingGateway) Arrivals(context.Context, netip.Addr) (Arrivals, error) {
+	*g.asked++
+	return Arrivals{}, nil
+}
+
+func TestADrainEndsAsItsLastTrialDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := tryingGateway{mutedGateway{until: time.Now().Add(950 * time.Millisecond)}, new(int)}
+		op := &Operation{gateway: g, begun: time.Now()}
+		if err := op.askTarget(t.Context(), fleet.Gateway{}, true); err != nil || !time.Now().Equal(g.until) || *g.asked > 6 {
+			t.Errorf("after %v and %d questions it says: %v", time.Since(op.begun), *g.asked, err)
+		}
+	})
+}
+
 func TestADrainDoesNotSucceedWhileATargetsAgentStaysAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
