@@ -54,6 +54,9 @@ func TestNothingMakesAnOwnerTakeALatecomerThatItsSourceHas(t *testing.T) {
 		sent := counters(t, f.peer)["sent"]
 		f.client.sendRaw(segment(flow4.Client, flow4.Service, layers.TCP{SYN: true, Seq: seq, Options: []layers.TCPOption{mss1460}}, nil))
 		await(t, "the owner's SYN-ACK", func() bool { return counters(t, f.peer)["sent"] > sent })
+		if n, err := f.peer.Sent(); n <= sent {
+			t.Errorf("read alone, the counter is %d, and was %d: %v", n, sent, err)
+		}
 	}
 	for name, meanwhile := range map[string]func(*testing.T, *fleet){
 		"a repeat of its SYN, which draws the same cookie": repeatSYN,

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/btf"
 
 	"github.com/tidewater/relay/server/internal/core/steering"
 	"github.com/tidewater/relay/server/internal/kernel/firewall"
@@ -170,4 +172,15 @@ func (g *Gate) Counters() (map[string]uint64, error) {
 		return nil, err
 	}
 	return counters, g.hold.addCounters(counters)
+}
+
+// Sent is the counter of that name, for a small part of what all of them cost to read.
+func (g *Gate) Sent() (uint64, error) {
+	g.closing.RLock()
+	defer g.closing.RUnlock()
+	i := slices.IndexFunc(g.counterNames, func(c btf.EnumValue) bool { return c.Name == "SENT" })
+	if g.releases == nil || i < 0 {
+		return 0, os.ErrClosed
+	}
+	return g.counter(uint32(g.counterNames[i].Value))
 }

@@ -232,6 +232,11 @@ func (g *gate) Counters() (map[string]uint64, error) {
 	return counters, nil
 }
 
+func (g *gate) Sent() (uint64, error) {
+	counters, err := g.Counters()
+	return counters["sent"], err
+}
+
 func (*gate) WatchPort(uint16) error                 { return nil }
 func (*gate) NoteUnclosed(int, uint64, uint16) error { return nil }
 

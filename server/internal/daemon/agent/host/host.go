@@ -71,6 +71,7 @@ type Gate interface {
 	Signs() (map[netip.Addr]failover.Sign, error)
 	HighestEpoch() steering.Epoch
 	Counters() (map[string]uint64, error)
+	Sent() (uint64, error)
 	DelayRefusals(time.Duration) error
 	Traffic() (map[steering.Bucket]steering.Usage, error)
 }
