@@ -20,10 +20,6 @@ const (
 	// slackEach bounds both, for each connection. A few cost the workers too little to be worth a wait.
 	slackEach = 500 * time.Microsecond
 
-	// A drain on notice spreads its handoffs over noticeShare of what the fronts leave it, so most is still there if a target
-	// fails. But nobody feels gentleRate, and an operator or a shutdown should not wait for longer than longestSpread.
-	noticeShare, gentleRate, longestSpread = 0.4, 1_000, 10 * time.Second
-
 	// A drain that is told how long to take spreads its handoffs over pacedShare of it, and may
 	// be late by slackShare. The rest is for stragglers and fronts.
 	pacedShare = 0.55
@@ -35,6 +31,8 @@ const (
 	catchUp = 1.5
 	// timerSlack is how late a handoff may begin and not delay the next. Several may be due between two wake-ups.
 	timerSlack = 4 * time.Millisecond
+	// overdueAfter is how long a drain that has spent its spare time is only late.
+	overdueAfter = 500 * time.Millisecond
 	// lookAhead is the work by which an operation keeps ahead of its latest.
 	lookAhead = 128
 )
@@ -45,6 +43,7 @@ type Pace struct {
 	begun            time.Time
 	earliest, latest schedule
 	overdue          schedule // behind this one, it puts time before stall
+	notice           notice
 
 	rushes  bool
 	shelved [2]schedule // earliest and latest, while it does
@@ -98,18 +97,6 @@ func ToMeet(begun time.Time, deadline time.Duration, total int) *Pace {
 	return p
 }
 
-// OnNotice is ToMeet for a drain that gains nothing by ending early. It goes no faster than ends it in good time, since
-// moves that are spread out take processors that are idle. Hosts that cannot keep up with that go as fast as they can.
-func OnNotice(begun time.Time, notice time.Duration, total int) *Pace {
-	p := ToMeet(begun, notice, total)
-	span := min(seconds((notice-ForFronts).Seconds()*noticeShare), seconds(float64(total)/gentleRate), longestSpread)
-	if span > 0 {
-		rate, late := float64(total)/span.Seconds(), min(DrainSlack, span/2)
-		p.earliest, p.latest = schedule{0, rate, span}, schedule{late, rate, late + span}
-	}
-	return p
-}
-
 // SpreadOver spreads total work over a time.
 func SpreadOver(begun time.Time, within time.Duration, total int) *Pace {
 	span, late := seconds(within.Seconds()*pacedShare), seconds(within.Seconds()*slackShare)
@@ -138,11 +125,15 @@ func (p *Pace) Size(piece placement.Batch) int {
 }
 
 // Late reports whether the operation can give way no longer.
-func (p *Pace) Late(now time.Time) bool { return now.Sub(p.begun) >= p.latest.due(p.spent+lookAhead) }
+func (p *Pace) Late(now time.Time) bool { return now.Sub(p.begun) >= p.lateAfter() }
+
+func (p *Pace) lateAfter() time.Duration {
+	return max(p.latest.due(p.spent+lookAhead), p.spare())
+}
 
 // Due returns when a handoff may begin.
 func (p *Pace) Due(b placement.Batch) time.Time {
-	catchingUp := min(p.next.Sub(p.begun), p.latest.due(p.spent+lookAhead))
+	catchingUp := min(p.next.Sub(p.begun), p.lateAfter())
 	return p.begun.Add(max(p.earliest.due(p.spent+work(b)), catchingUp))
 }
 
@@ -155,13 +146,6 @@ func (p *Pace) Begin(now time.Time, b placement.Batch) {
 	}
 }
 
-// SurelyEndsIn reports whether the rest would be done in that time, with the fronts' share left over, at the
-// speed seen while handoffs ran. More lanes are still in reserve. Until some connections have moved, nothing is sure.
-func (p *Pace) SurelyEndsIn(left time.Duration) bool {
-	rest := float64(max(p.total-p.spent, 0))
-	return p.moved >= Batch && seconds(rest*p.worked.Seconds()/float64(p.moved))+ForFronts <= left
-}
-
 // HasRoom reports whether another handoff may join those under way.
 func (p *Pace) HasRoom(now time.Time) bool { return p.lanes.hasRoom(p.terms(now)) }
 
@@ -172,6 +156,7 @@ func (p *Pace) End(now time.Time, b placement.Batch, d handoff.Decided) {
 	}
 	p.countWork(now)
 	p.moved += d.Moved
+	p.notice.noteFreeze(now.Sub(p.begun), d, float64(p.lanes.cost(b))/Batch)
 	p.lanes.end(b, d, p.terms(now))
 }
 
@@ -182,12 +167,18 @@ func (p *Pace) countWork(now time.Time) {
 	p.counted = now
 }
 
-// Overdue reports whether the operation is so late that it puts time first.
-func (p *Pace) Overdue(now time.Time) bool { return now.Sub(p.begun) >= p.overdue.due(p.spent) }
+// Overdue reports whether the operation is so late that it puts time first, and waits for nothing.
+func (p *Pace) Overdue(now time.Time) bool {
+	spare := p.spare()
+	return now.Sub(p.begun) >= p.overdue.due(p.spent) && (spare == 0 || now.Sub(p.begun) >= spare+overdueAfter)
+}
+
+// Pressed reports whether it is Overdue, or can tell that it will be.
+func (p *Pace) Pressed(now time.Time) bool { return p.Overdue(now) || p.fallsShort(now) }
 
 func (p *Pace) terms(now time.Time) terms {
 	switch {
-	case p.Overdue(now):
+	case p.Pressed(now):
 		return overdue
 	case p.hurried || p.Late(now):
 		return hurried

@@ -47,16 +47,17 @@ func (op *Operation) isShortOfTime(work int) bool {
 	return op.deadline > 0 && pace.Longest(work) > op.timeLeft()
 }
 
-// mayGiveWay reports whether a deadline leaves time to wait out a burst.
-func (op *Operation) mayGiveWay(pacer *pace.Pace) bool {
-	return op.deadline == 0 || pacer.SurelyEndsIn(op.timeLeft())
-}
+func (op *Operation) rushes() bool { return op.lends.Load() || op.rushed.Load() || op.hindered.Load() }
 
 // watchForHindrance ends the spreading once anything seems unable to move. Its server is told, and it is
 // evicted, only when the last bucket has gone, and nobody knows how long that will take.
 func (op *Operation) watchForHindrance(ctx context.Context) {
 	look := op.gateway.Inventories(ctx)
-	if sleep(ctx, lookInterval); ctx.Err() != nil {
+	// An inventory walks every socket, and could hurry a drain no more that already puts time first.
+	for sleep(ctx, lookInterval); op.pressed.Load() && ctx.Err() == nil; {
+		sleep(ctx, lookInterval)
+	}
+	if ctx.Err() != nil {
 		return
 	}
 	op.hindered.Store(look().hinders())

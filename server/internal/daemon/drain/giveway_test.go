@@ -30,7 +30,8 @@ func TestWhatCountsAsABurst(t *testing.T) {
 		for _, packets := range c.before {
 			usual.add(second(packets, 60_000))
 		}
-		if got := usual.exceededBy(second(c.packets, c.connections)); got != c.want {
+		from, to := second(c.packets, c.connections)
+		if got := usual.exceededBy(from, to, leastBurst); got != c.want {
 			t.Errorf("%s: %v", name, got)
 		}
 	}

@@ -54,6 +54,7 @@ type Operation struct {
 	hasLent   atomic.Bool // or they were
 	rushed    atomic.Bool // a later request has a sooner deadline
 	hindered  atomic.Bool // it has a deadline, and will have to wait for something once its buckets have gone
+	pressed   atomic.Bool // its pace puts time before stall
 	evicting  atomic.Bool // some request lets it evict
 	limited   atomic.Bool // some request lets it give up handshakes
 	outOfTime atomic.Bool // and it can wait for them no longer
@@ -68,6 +69,7 @@ type Operation struct {
 	watch       *watchdog          // only its own goroutine writes this
 	emptied     time.Time          // when its last bucket left, if it has; only its own goroutine uses this
 	surveyed    *survey            // ahead of its first round
+	calmed      bool               // it has waited for a burst to end before its first round, or had no need to
 	proven      []placement.Target // by its last round, and so the candidates for the next
 	tooLarge    bool               // its last round moved nobody, for lack of room
 	asked       int                // at its last look for targets
@@ -143,7 +145,7 @@ func (op *Operation) start(d *Drainer) {
 	op.cancel = cancel
 	op.untimed, op.endUntimed = context.WithCancel(context.Background())
 	op.logStart(d.log)
-	go d.usual.watchBursts(ctx, d.gateway, &op.bursting)
+	go d.usual.watchBursts(ctx, d.gateway, op.leastBurst(), &op.bursting)
 	go func() {
 		defer cancel(nil)
 		err := op.run(ctx)

@@ -149,7 +149,7 @@ func TestADrainOnNoticeBeginsAtOnceAndUsesTheTimeThatItCanSpare(t *testing.T) {
 		{5 * time.Minute, 10 * s, 60_000},
 		{2 * s, 0, 3000},
 	} {
-		onNotice := func(work int) *pace.Pace { return pace.OnNotice(epoch, c.notice, work) }
+		onNotice := func(work int) *pace.Pace { return pace.OnNotice(epoch, c.notice, work, 1) }
 		all := playAt(c.total, never, onNotice)
 		if all[0].at > s/10 || (all.last()-c.ends).Abs() > s/5 || c.ends > 0 && all.moved(0, c.ends/2) > c.total*55/100 {
 			t.Errorf("%+v: handoffs started from %v to %v, with %d moved at half time", c, all[0].at, all.last(), all.moved(0, c.ends/2))

@@ -127,6 +127,16 @@ func (op *Operation) askCandidates(ctx context.Context, s survey, sharers map[ne
 	return s
 }
 
+// askOne gives a gateway one short look, and returns nil unless it is well.
+func (op *Operation) askOne(ctx context.Context, g fleet.Gateway) *survey {
+	ctx, cancel := context.WithTimeout(ctx, longGrace/2)
+	defer cancel()
+	if s := op.askCandidates(ctx, survey{candidates: []fleet.Gateway{g}}, nil); len(s.targets) == 1 && op.record.Rank(s.targets[0]) == 0 {
+		return &s
+	}
+	return nil
+}
+
 // askProven asks only the targets that the last round has proved, and reports whether most of them
 // are still well. They may have failed together since, so they get one short look.
 func (op *Operation) askProven(ctx context.Context, s survey) (_ survey, enough bool) {

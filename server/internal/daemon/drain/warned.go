@@ -25,7 +25,8 @@ func gapFor(work int) time.Duration {
 	return max(warningGap-(pace.Longest(work)-pace.Longest(0))/10, 200*time.Millisecond)
 }
 
-// awaitOthersWarned uses the wait to ask its targets, if they are many. Their answers stand unless another host is warned.
+// awaitOthersWarned uses the wait to ask its targets, if they are many and there is no burst. Their answers stand
+// unless another host is warned. A small drain has no use for the time that this saves, and would only ask again and again.
 func (op *Operation) awaitOthersWarned(ctx context.Context, work int) {
 	if op.before.Connections == 0 || op.isShortOfTime(work) {
 		return
@@ -41,7 +42,7 @@ func (op *Operation) awaitOthersWarned(ctx context.Context, work int) {
 		switch {
 		case ctx.Err() != nil || op.rushed.Load() || quiet > 0 && time.Since(latest) >= gapFor(work):
 			return
-		case quiet > 0 && asked < before && len(known) > placement.MaxTargets:
+		case quiet > 0 && asked < before && len(known) > placement.MaxTargets && work > pace.SteadyRate && !op.bursting.Load():
 			asked = before
 			if s := op.ask(ctx, known); ctx.Err() == nil && len(s.targets) > 0 {
 				op.surveyed = &s

@@ -113,3 +113,45 @@ func TestTheFewTargetsThatAnswerGetEverythingOnlyIfTimeIsShort(t *testing.T) {
 		})
 	}
 }
+
+// A burstingGateway is warned as a burst strikes, and counts what it does until that has passed.
+type burstingGateway struct {
+	*warnedGateway
+	from, until   time.Time
+	asked, handed atomic.Int32
+}
+
+func (g *burstingGateway) Traffic() Traffic {
+	inBurst := min(max(time.Since(g.from), 0), g.until.Sub(g.from))
+	return Traffic{uint64(1e4 * (time.Since(g.begun) + 2*inBurst).Seconds()), 4500}
+}
+
+func (g *burstingGateway) Probe(_ context.Context, other fleet.Gateway) (placement.Target, error) {
+	if time.Now().Before(g.until) {
+		g.asked.Add(1)
+	}
+	return placement.Target{Peer: other.Peer}, nil
+}
+
+func (g *burstingGateway) Handoff(buckets []steering.Bucket, patience int) handoff.Decided {
+	if time.Now().Before(g.until) {
+		g.handed.Add(int32(3 * len(buckets)))
+	}
+	return g.warnedGateway.Handoff(buckets, patience)
+}
+
+func TestAWarnedGatewayAsksOnlyOneTargetInABurstThatItCanWaitOut(t *testing.T) {
+	for burst, waits := range map[time.Duration]bool{3 * time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			const known = 12 * time.Second // the usual traffic
+			now := time.Now()
+			g := &burstingGateway{warnedGateway: &warnedGateway{swellingGateway: holding(now), moreAt: now.Add(time.Hour)}, from: now.Add(known), until: now.Add(known + burst)}
+			d := New(t.Context(), g, slog.New(slog.DiscardHandler))
+			time.Sleep(known)
+			op, _ := d.Drain(t.Context(), Request{Deadline: 15 * time.Second, GoingDown: true})
+			if err := op.Err(); err != nil || op.Progress().Elapsed > 9100*time.Millisecond || waits && (g.asked.Load() > 1 || g.handed.Load() > 100) {
+				t.Errorf("in a burst of %v it asked %d targets and moved %d; it ended after %v: %v", burst, g.asked.Load(), g.handed.Load(), op.Progress().Elapsed, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package pace
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater/relay/server/internal/core/handoff"
+	"github.com/tidewater/relay/server/internal/core/placement"
+)
+
+const spotNotice = 15 * time.Second
+
+// inTurn runs a drain's handoffs one after another, and returns when each began. It gives way as a drain does.
+func inTurn(p *Pace, bursting func(at time.Duration) bool, freeze func(handoffs int) time.Duration) (began []time.Duration) {
+	b := placement.Batch{Conns: Batch}
+	for now := epoch; p.spent < p.total; {
+		at := now.Sub(epoch)
+		if (bursting(at) || p.Crowded(now)) && p.SurelyEndsIn(spotNotice-at) && !p.Late(now) || p.Due(b).After(now) {
+			now = now.Add(ms)
+			continue
+		}
+		p.Begin(now, b)
+		frozen := freeze(len(began))
+		began, now = append(began, at), now.Add(frozen)
+		p.End(now, b, handoff.Decided{Outcome: handoff.Committed, Moved: Batch, Frozen: frozen})
+	}
+	return began
+}
+
+func calm(time.Duration) bool { return false }
+
+func each(freeze time.Duration) func(int) time.Duration {
+	return func(int) time.Duration { return freeze }
+}
+
+func TestDrainsThatShareTheirTargetsAreSpreadAsOne(t *testing.T) {
+	for drains, want := range map[int]time.Duration{1: time.Second, 3: 3 * time.Second, 9: 4900 * ms, 84: 4900 * ms} {
+		began := inTurn(OnNotice(epoch, spotNotice, 1024, drains), calm, each(5*ms))
+		if last := began[len(began)-1]; (last - want).Abs() > 100*ms {
+			t.Errorf("one of %d began its last handoff after %v, want %v", drains, last, want)
+		}
+	}
+}
+
+func TestADrainThatIsFastEnoughWaitsOutTwoBursts(t *testing.T) {
+	bursting := func(at time.Duration) bool { return at < 2200*ms || 2700*ms < at && at < 4700*ms }
+	began := inTurn(OnNotice(epoch, spotNotice, 60_000, 1), bursting, each(3*ms))
+	for _, at := range began[1:] { // the first shows its speed
+		if bursting(at) {
+			t.Fatalf("a handoff began after %v", at)
+		}
+	}
+}
+
+func TestNoBurstTakesTheTimeThatIsKeptForFaults(t *testing.T) {
+	endless := func(time.Duration) bool { return true }
+	for _, c := range []struct {
+		total, drains int
+		freeze        time.Duration
+	}{{60_000, 1, 3 * ms}, {60_000, 1, 6 * ms}, {1024, 9, 5 * ms}, {1024, 9, 200 * ms}, {128, 1, 5 * ms}} {
+		began := inTurn(OnNotice(epoch, spotNotice, c.total, c.drains), endless, each(c.freeze))
+		if last := began[len(began)-1]; last > spotNotice-forFaults || c.total < 1000 && last > time.Second {
+			t.Errorf("%+v: the last handoff began after %v", c, last)
+		}
+	}
+}
+
+func TestADrainRestsAfterAFreezeThatQueued(t *testing.T) {
+	span := func(freeze func(int) time.Duration) time.Duration {
+		began := inTurn(OnNotice(epoch, spotNotice, 1024, 1), calm, freeze)
+		return began[len(began)-1]
+	}
+	queued := span(func(handoffs int) time.Duration { return 5*ms + min(time.Duration(handoffs), 1)*55*ms })
+	if far := span(each(60 * ms)); far > 1100*ms || queued < 2*far {
+		t.Errorf("it took %v over a long path, and %v on crowded hosts", far, queued)
+	}
+}
+
+func TestADrainThatWouldMissItsNoticeHurriesAtOnce(t *testing.T) {
+	for total, hurries := range map[int]bool{20_000: false, 200_000: true} {
+		p, now, b := OnNotice(epoch, spotNotice, total, 1), epoch, placement.Batch{Conns: Batch}
+		for range enoughToJudge / Batch {
+			p.Begin(now, b)
+			now = now.Add(5 * ms)
+			p.End(now, b, handoff.Decided{Outcome: handoff.Committed, Moved: Batch, Frozen: 5 * ms})
+		}
+		if p.Pressed(now) != hurries {
+			t.Errorf("%d at 12,800 a second have the terms %+v", total, p.terms(now))
+		}
+	}
+}
