@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/tidewater/relay/server/lab"
@@ -46,7 +47,7 @@ func Run(ctx context.Context, f fleet.Fleet, options Options, progress io.Writer
 	if f, err = m.fleet(f); err != nil {
 		return nil, err
 	}
-	r := &run{Options: options.resolved(), method: m, fleet: f, progress: progress, began: time.Now()}
+	r := &run{Options: options.resolved(), method: m, fleet: f, progress: &sharedWriter{w: progress}, began: time.Now()}
 	defer func() {
 		r.say("cleaning up")
 		err = errors.Join(err, f.Down())
@@ -167,4 +168,16 @@ func (r *run) startMeter() {
 
 func (r *run) say(format string, args ...any) {
 	fmt.Fprintf(r.progress, "[%5.1fs] %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// A sharedWriter takes the lines of several drains at once.
+type sharedWriter struct {
+	mu sync.Mutex
+	w  io.Writer
+}
+
+func (s *sharedWriter) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.w.Write(p)
 }
