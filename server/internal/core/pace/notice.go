@@ -24,6 +24,9 @@ const (
 
 	// enoughToJudge is how many must have moved before their speed is taken for too low. The first handoffs are slow.
 	enoughToJudge = 4 * Batch
+	// Handoffs that are bulk times as large cost a tenth less for each connection, and freeze them for longer. That is
+	// worth it only to a drain that falls short with leastForBulk to go, and whose connections carry few bytes.
+	bulk, leastForBulk = 4, 20_000
 )
 
 // A notice is what a drain knows of the time that it has to spare. Its times count from the beginning.
@@ -32,6 +35,7 @@ type notice struct {
 	spareEnds time.Duration // its last handoff may be put off until then
 	shortest  time.Duration // freeze
 	restEnds  time.Duration
+	inBulk    bool
 }
 
 // OnNotice is ToMeet for a drain that gains nothing by ending early. It goes no faster than ends it in good time, since

@@ -87,5 +87,12 @@ func TestADrainThatWouldMissItsNoticeHurriesAtOnce(t *testing.T) {
 		if p.Pressed(now) != hurries {
 			t.Errorf("%d at 12,800 a second have the terms %+v", total, p.terms(now))
 		}
+		if size := p.Size(b); size > Batch != hurries {
+			t.Errorf("%d go in handoffs of %d", total, size)
+		}
+		p.Begin(now, b)
+		if p.End(now, b, handoff.Decided{Outcome: handoff.Committed, Moved: Batch, Bytes: Batch * 2 * bytesPerConn}); p.Size(b) > Batch {
+			t.Errorf("%d with much state go in handoffs of %d", total, p.Size(b))
+		}
 	}
 }

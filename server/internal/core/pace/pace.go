@@ -118,6 +118,9 @@ func (p *Pace) Rush(rushes bool) {
 // Size is how much the next handoff should weigh, if its pieces are like this one.
 func (p *Pace) Size(piece placement.Batch) int {
 	size := Batch * piece.Weight() / p.lanes.cost(piece)
+	if p.notice.inBulk {
+		size *= bulk
+	}
 	if p.earliest.rate > 0 { // a second's worth, or a slow drain would seem stuck for minutes between handoffs
 		return min(int(p.earliest.rate), size)
 	}
@@ -158,6 +161,7 @@ func (p *Pace) End(now time.Time, b placement.Batch, d handoff.Decided) {
 	p.moved += d.Moved
 	p.notice.noteFreeze(now.Sub(p.begun), d, float64(p.lanes.cost(b))/Batch)
 	p.lanes.end(b, d, p.terms(now))
+	p.notice.inBulk = p.fallsShort(now) && p.rest() >= leastForBulk && p.lanes.bytesEach*bulk <= bytesPerConn
 }
 
 func (p *Pace) countWork(now time.Time) {
