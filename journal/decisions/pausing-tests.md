@@ -11,7 +11,7 @@ Each unit test ran in a process and a network of its own, with 4 or 16 threads, 
 | way | runs | found |
 |---|---|---|
 | 14 processes at once; in most, a pause of 50 to 500 ms about every 400 ms | 26,000 | One panic in NATS |
-| Only the 308 tests that take over 1.5 s, 60 at once | 2,900 | [T42](../bugs/T42-a-stalled-move-blamed-its-target.md), the time for a head in [T43](../bugs/T43-four-tests-that-needed-their-cores.md), and the resets below |
+| Only the 308 tests that take over 1.5 s, 60 at once | 2,900 | [T42](../bugs/T42-a-stalled-move-blamed-its-target.md), the time for a head in [T43](../bugs/T43-five-tests-that-needed-their-cores.md), and the resets below |
 | Only the quick ones, in loops of up to 100 | 166,000 | Two more of T43 |
 | The quick ones, with a pause of 50 to 250 ms about every 20 ms | 128,000 | The Stay of T43 again, and nothing else |
 | Those between, with one about every 80 ms | 1,500 | The dry run of T42, and the resets |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater/relay/fanout/backbone"
 	"github.com/tidewater/relay/fanout/backbone/backbonetest"
+	"github.com/tidewater/relay/proxy/internal/awake"
 	"github.com/tidewater/relay/proxy/internal/hold"
 )
 
@@ -210,5 +211,7 @@ func (w *world) awaitAnswer() {
 
 func (w *world) outlastTolerance() {
 	w.awaitAnswer()
-	time.Sleep(hold.Tolerance + 100*time.Millisecond)
+	for due := awake.After(hold.Tolerance + 100*time.Millisecond); !due.Passed(); { // the proxy counts no pause of this process
+		time.Sleep(due.Left())
+	}
 }
