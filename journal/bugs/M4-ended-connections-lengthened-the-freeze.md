@@ -19,7 +19,7 @@ A batch's weight left them out. So 60 buckets with no client looked like a small
 | before | 331 ms | not run |
 | with step 1 | 38, 40 and 40 ms | 340 and 764 ms |
 | with steps 1 and 2 | not run | 652 ms |
-| with all three | 9 ms | 86 ms |
+| with all three | 9 and 14 ms | 86 ms |
 
 Each figure is one run on three cores of a busy machine, after 200,000 to 360,000 requests. With no drain, p99 was 4 to 18 ms.
 
