@@ -105,7 +105,7 @@ Those are the inverses of the loops' times, and no run reached them. The prototy
 ## What stands in the way
 
 **Of 150,000 a second: the targets' processors.** Their agents and workers take 120 to 145 µs for a connection, which at that rate is 18 cores or more, and the gateways have 19 for everything.
-We expected to find a lock, since a target's agent takes 50 µs on five cores of one machine and 80 on 32 of another. There is none: spinning is 0.3 µs, and every part is about twice as slow.
+We expected to find a lock, since a target's agent takes 50 µs on five cores of one machine and 80 on 32 of another. There is none: spinning is 0.3 µs, and most parts are slower by a half or more.
 Of its 79 µs outside the loop, the forged segments take 27, nearly all for the birth, the `accept` 7, waking the socket 9, and decoding and the ticket 7. Two thirds are in the kernel.
 
 **Of 3 µs: nothing large.** These are the source's 7.4 µs on five cores, in handoffs of 60.
