@@ -22,6 +22,9 @@ It hurries no handshake, waits for handoffs and their trials, and leaves no coun
 
 **Wrong guess.** The first version gave each batch to whichever worker had the fewest. With two new ones it alternated, began a new trial each time, and so never learned of a bad release. It now stays with one until its trial is over.
 
+**A bug that it caused.** A tester, a model, started a second edge with a wrong backend beside one that had 270 idle HTTP clients. It was given 73, and each got a 503 for its next request. The trial saw nothing, since none spoke in it.
+A taker must now have said that it reaches whatever the crowded one does.
+
 **Tests.** `workers_relief_test.go`, and `TestAnEdgeAtItsLimitPassesPairsToAnotherOfItsHost` on a fleet.
 The simulation's workers are never crowded. With every other one made so by a patch, 5,000 schedules had 1,228 such transfers, and broke no rule.
 

@@ -72,7 +72,12 @@ func (n *Node) relieve(w *worker) bool {
 
 func (n *Node) couldRelieve(o, w *worker) bool {
 	return n.worker(o.id) == o && o.takes(w.port) && o.process != w.process && !o.crowded && !o.former && !o.relief.hasCutOff &&
-		n.now >= o.slowness.silentUntil && w.conns-o.conns > w.conns/evenWithin
+		o.reachesAllOf(w) && n.now >= o.slowness.silentUntil && w.conns-o.conns > w.conns/evenWithin
+}
+
+// reachesAllOf needs w's own word, since no trial shows the harm: an idle client meets it only at its next request.
+func (w *worker) reachesAllOf(other *worker) bool {
+	return (w.checksBackends || !other.checksBackends) && !w.noBackend && w.routesMissed&other.routesReached == 0
 }
 
 func (n *Node) passSurplus(w, taker *worker, most int) bool {

@@ -28,11 +28,26 @@ func TestNothingIsPassedOnUnlessOneWorkerIsCrowdedAndAnotherIsFit(t *testing.T) 
 		"both are":             events{isCrowded, Crowded{Worker: 2, Is: true}},
 		"the other is former":  events{isCrowded, Former{Worker: 2, Is: true}},
 		"the other is leaving": events{isCrowded, Retiring{Worker: 2}},
+
+		"the other reaches no backend": events{isCrowded, Backends{Worker: 2, Checked: true}},
+		"the other has yet to check":   events{isCrowded, reachesBoth(1)},
+		"the other misses a route":     events{isCrowded, reachesBoth(1), Backends{Worker: 2, Checked: true, Reached: true, RoutesReached: 1, RoutesMissed: 2}},
 	} {
 		n := newNode(0)
 		if passTo(n, cause, 100, 3*time.Second, endsNone); n.worker(1).conns != 100 {
 			t.Errorf("%s, and it has kept %d", name, n.worker(1).conns)
 		}
+	}
+}
+
+func reachesBoth(w WorkerID) Backends {
+	return Backends{Worker: w, Checked: true, Reached: true, RoutesReached: 1 | 2}
+}
+
+func TestAWorkerThatReachesTheSameBackendsRelievesACrowdedOne(t *testing.T) {
+	n := newNode(0)
+	if passTo(n, events{isCrowded, reachesBoth(1), reachesBoth(2)}, 100, 10*time.Second, endsNone); n.worker(2).conns < 45 {
+		t.Errorf("it was given %d", n.worker(2).conns)
 	}
 }
 
