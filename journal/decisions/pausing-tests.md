@@ -17,6 +17,9 @@ Each unit test ran in a process and a network of its own, with 4 or 16 threads, 
 | Those between, with one about every 80 ms | 1,500 | The dry run of T42, and the resets |
 | Cutting one of the product's short waits to a microsecond | two waits | No other test depends on them. It shows that at once, where a pause must hit a window of microseconds |
 | The 55 newest fleet tests, three labs to a pair of cores | 257 | [T41](../bugs/T41-closed-connections-vouched-for-a-bad-release.md), and the wiped store below |
+| Most fleet tests that take under 40 s, in the same way | 583 | The wiped store again, and a test that asks for more cores than it was given |
+| Whole packages, seven at once, with and without the race detector | 156 | The proxy's tolerance in T43 |
+| The slow unit tests again after the fixes, with and without it | 1,095 | Nothing |
 
 Starved cores found more than pauses did. The failures were in the slow tests, which one pass runs only once, so give those the most runs: they mostly sleep, and 60 fit on six cores.
 One pass is too few in any case. It missed [T40](../bugs/T40-a-connection-that-finished-before-its-move.md), which fails one run in 40.
