@@ -88,8 +88,8 @@ func TestABadStartDoesNotSetThePace(t *testing.T) {
 
 func TestOnlyADrainThatMustChoosePutsTimeBeforeStall(t *testing.T) {
 	h := hosts{cores: 2, each: 45 * µs, bucket: Batch}
-	_, early := h.drain(OnNotice(epoch, time.Minute, 20_000, 1), 0, 20_000)
-	_, last := h.drain(OnNotice(epoch, time.Minute, 20_000, 1), 50*time.Second, 20_000)
+	_, early := h.drain(OnNotice(epoch, Notice{Left: time.Minute}, 20_000), 0, 20_000)
+	_, last := h.drain(OnNotice(epoch, Notice{Left: time.Minute}, 20_000), 50*time.Second, 20_000)
 	if early > 6*ms || last < 4*early || last > longestBudget {
 		t.Errorf("a freeze took %v, and %v when time was running out", early, last)
 	}
@@ -122,7 +122,7 @@ func TestConnectionsWithMuchStateMoveFewAtATime(t *testing.T) {
 }
 
 func TestCoarseTimersDoNotSlowALargeDrain(t *testing.T) {
-	p, b := OnNotice(epoch, 15*time.Second, 1_000_000, 1), placement.Batch{Conns: Batch}
+	p, b := OnNotice(epoch, Notice{Left: 15 * time.Second}, 1_000_000), placement.Batch{Conns: Batch}
 	for now := epoch; now.Sub(epoch) <= time.Second; now = now.Add(2 * ms) {
 		for !p.Due(b).After(now) {
 			p.Begin(now, b)

@@ -12,9 +12,8 @@ const (
 	// fails. But nobody feels gentleRate, and an operator or a shutdown should not wait for longer than longestSpread.
 	noticeShare, gentleRate, longestSpread = 0.4, 1_000, 10 * time.Second
 
-	// forFaults is what its last handoff leaves of the notice, if it can. That is time to go round a dead
-	// target, or for the store to elect a leader, and then for the fronts.
-	forFaults = 6 * time.Second
+	// forEnding is what a drain needs after its last handoff, if nothing fails: the last trial, the fronts and the store.
+	forEnding = 1500 * time.Millisecond
 	// It waits for no more than so many times its spread. A few connections cost too little to be worth more.
 	mostSpreads = 3
 
@@ -29,8 +28,14 @@ const (
 	bulk, leastForBulk = 4, 20_000
 )
 
-// A notice is what a drain knows of the time that it has to spare. Its times count from the beginning.
-type notice struct {
+// A Notice is how long a drain has until its host goes.
+type Notice struct {
+	Used, Left time.Duration
+	Others     int // drains, which have the same targets
+}
+
+// spareTime is what a drain knows of the time that it has to spare. Its times count from the beginning.
+type spareTime struct {
 	length    time.Duration
 	spareEnds time.Duration // its last handoff may be put off until then
 	shortest  time.Duration // freeze
@@ -40,15 +45,21 @@ type notice struct {
 
 // OnNotice is ToMeet for a drain that gains nothing by ending early. It goes no faster than ends it in good time, since
 // moves that are spread out take processors that are idle. Hosts that cannot keep up with that go as fast as they can.
-// It is one of so many drains, which have the same targets.
-func OnNotice(begun time.Time, length time.Duration, total, drains int) *Pace {
-	p := ToMeet(begun, length, total)
-	p.notice.length = length
-	span := min(seconds((length-ForFronts).Seconds()*noticeShare), seconds(float64(drains*total)/gentleRate), longestSpread)
-	if span > 0 {
-		rate, late := float64(total)/span.Seconds(), min(DrainSlack, span/2)
+//
+// It takes more time than its own size calls for only while it will still be over in half of its notice.
+// It then outlasts a store or a target that is away for the other half, whenever that begins.
+func OnNotice(begun time.Time, n Notice, total int) *Pace {
+	p := ToMeet(begun, n.Left, total)
+	p.notice.length = n.Left
+	spread := func(work int) time.Duration {
+		return min(seconds((n.Left-ForFronts).Seconds()*noticeShare), seconds(float64(work)/gentleRate), longestSpread)
+	}
+	alone, halfTime := spread(total), (n.Left-n.Used)/2-forEnding
+	if alone > 0 {
+		span := max(alone, min(spread((n.Others+1)*total), halfTime/2))
+		rate, late := float64(total)/span.Seconds(), min(DrainSlack, alone/2)
 		p.earliest, p.latest = schedule{0, rate, span}, schedule{late, rate, late + span}
-		p.notice.spareEnds = min(length-forFaults, span+min(DrainSlack, mostSpreads*span))
+		p.notice.spareEnds = max(late+span, min(halfTime, span+min(DrainSlack, mostSpreads*span)))
 	}
 	return p
 }
@@ -87,7 +98,7 @@ func (p *Pace) fallsShort(now time.Time) bool {
 func (p *Pace) Crowded(now time.Time) bool { return now.Sub(p.begun) < p.notice.restEnds }
 
 // noteFreeze takes a handoff that had so many lanes. A path that is always long gives no rest, since none would shorten it.
-func (n *notice) noteFreeze(now time.Duration, d handoff.Decided, lanes float64) {
+func (n *spareTime) noteFreeze(now time.Duration, d handoff.Decided, lanes float64) {
 	if n.spareEnds <= 0 || d.Outcome != handoff.Committed || d.Moved == 0 {
 		return
 	}

@@ -34,8 +34,8 @@ func each(freeze time.Duration) func(int) time.Duration {
 }
 
 func TestDrainsThatShareTheirTargetsAreSpreadAsOne(t *testing.T) {
-	for drains, want := range map[int]time.Duration{1: time.Second, 3: 3 * time.Second, 9: 4900 * ms, 84: 4900 * ms} {
-		began := inTurn(OnNotice(epoch, spotNotice, 1024, drains), calm, each(5*ms))
+	for drains, want := range map[int]time.Duration{1: time.Second, 2: 2 * time.Second, 9: 3 * time.Second, 84: 3 * time.Second} {
+		began := inTurn(OnNotice(epoch, Notice{Left: spotNotice, Others: drains - 1}, 1024), calm, each(5*ms))
 		if last := began[len(began)-1]; (last - want).Abs() > 100*ms {
 			t.Errorf("one of %d began its last handoff after %v, want %v", drains, last, want)
 		}
@@ -43,8 +43,8 @@ func TestDrainsThatShareTheirTargetsAreSpreadAsOne(t *testing.T) {
 }
 
 func TestADrainThatIsFastEnoughWaitsOutTwoBursts(t *testing.T) {
-	bursting := func(at time.Duration) bool { return at < 2200*ms || 2700*ms < at && at < 4700*ms }
-	began := inTurn(OnNotice(epoch, spotNotice, 60_000, 1), bursting, each(3*ms))
+	bursting := func(at time.Duration) bool { return at < 2200*ms || 2700*ms < at && at < 4400*ms }
+	began := inTurn(OnNotice(epoch, Notice{Left: spotNotice}, 60_000), bursting, each(3*ms))
 	for _, at := range began[1:] { // the first shows its speed
 		if bursting(at) {
 			t.Fatalf("a handoff began after %v", at)
@@ -52,14 +52,21 @@ func TestADrainThatIsFastEnoughWaitsOutTwoBursts(t *testing.T) {
 	}
 }
 
-func TestNoBurstTakesTheTimeThatIsKeptForFaults(t *testing.T) {
+func TestNoBurstTakesTheSecondHalfOfANotice(t *testing.T) {
 	endless := func(time.Duration) bool { return true }
 	for _, c := range []struct {
-		total, drains int
-		freeze        time.Duration
-	}{{60_000, 1, 3 * ms}, {60_000, 1, 6 * ms}, {1024, 9, 5 * ms}, {1024, 9, 200 * ms}, {128, 1, 5 * ms}} {
-		began := inTurn(OnNotice(epoch, spotNotice, c.total, c.drains), endless, each(c.freeze))
-		if last := began[len(began)-1]; last > spotNotice-forFaults || c.total < 1000 && last > time.Second {
+		total, others        int
+		used, freeze, latest time.Duration
+	}{
+		{60_000, 0, 0, 3 * ms, spotNotice / 2},
+		{60_000, 0, 0, 5 * ms, spotNotice / 2},
+		{3000, 0, 500 * ms, 5 * ms, spotNotice/2 - forEnding},
+		{1024, 8, 2 * time.Second, 5 * ms, spotNotice/2 - forEnding},
+		{1024, 8, 2 * time.Second, 200 * ms, spotNotice/2 - forEnding},
+		{128, 0, 0, 5 * ms, time.Second},
+	} {
+		began := inTurn(OnNotice(epoch, Notice{c.used, spotNotice - c.used, c.others}, c.total), endless, each(c.freeze))
+		if last := c.used + began[len(began)-1]; last > c.latest {
 			t.Errorf("%+v: the last handoff began after %v", c, last)
 		}
 	}
@@ -67,7 +74,7 @@ func TestNoBurstTakesTheTimeThatIsKeptForFaults(t *testing.T) {
 
 func TestADrainRestsAfterAFreezeThatQueued(t *testing.T) {
 	span := func(freeze func(int) time.Duration) time.Duration {
-		began := inTurn(OnNotice(epoch, spotNotice, 1024, 1), calm, freeze)
+		began := inTurn(OnNotice(epoch, Notice{Left: spotNotice}, 1024), calm, freeze)
 		return began[len(began)-1]
 	}
 	queued := span(func(handoffs int) time.Duration { return 5*ms + min(time.Duration(handoffs), 1)*55*ms })
@@ -78,7 +85,7 @@ func TestADrainRestsAfterAFreezeThatQueued(t *testing.T) {
 
 func TestADrainThatWouldMissItsNoticeHurriesAtOnce(t *testing.T) {
 	for total, hurries := range map[int]bool{20_000: false, 200_000: true} {
-		p, now, b := OnNotice(epoch, spotNotice, total, 1), epoch, placement.Batch{Conns: Batch}
+		p, now, b := OnNotice(epoch, Notice{Left: spotNotice}, total), epoch, placement.Batch{Conns: Batch}
 		for range enoughToJudge / Batch {
 			p.Begin(now, b)
 			now = now.Add(5 * ms)

@@ -43,7 +43,7 @@ type Pace struct {
 	begun            time.Time
 	earliest, latest schedule
 	overdue          schedule // behind this one, it puts time before stall
-	notice           notice
+	notice           spareTime
 
 	rushes  bool
 	shelved [2]schedule // earliest and latest, while it does

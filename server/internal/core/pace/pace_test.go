@@ -33,7 +33,7 @@ func TestADrainsOwnSpeedSaysWhetherItHasTimeToSpare(t *testing.T) {
 		{56 * time.Millisecond, 4, false},
 	} {
 		now := time.Now()
-		p, b := OnNotice(now, 15*time.Second, 60_000, 1), placement.Batch{Conns: Batch}
+		p, b := OnNotice(now, Notice{Left: 15 * time.Second}, 60_000), placement.Batch{Conns: Batch}
 		if p.SurelyEndsIn(time.Hour) {
 			t.Fatal("it is sure before anything has moved")
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater/relay/server/internal/core/handoff"
 	"github.com/tidewater/relay/server/internal/core/pace"
 	"github.com/tidewater/relay/server/internal/core/placement"
 	"github.com/tidewater/relay/server/internal/core/steering"
@@ -53,6 +54,7 @@ func playAt(total int, bursting func(at time.Duration) bool, newPace func(work i
 	for at := time.Duration(0); plan.remains(); at += time.Millisecond {
 		if b, rest, _ := choose(epoch.Add(at), plan, pacer, &credit{waived: true}, bursting(at)); rest == 0 {
 			all = append(all, start{at, b})
+			pacer.End(epoch.Add(at+time.Millisecond), b, handoff.Decided{Outcome: handoff.Committed, Moved: b.Conns, Frozen: time.Millisecond})
 		}
 	}
 	return all
@@ -149,7 +151,7 @@ func TestADrainOnNoticeBeginsAtOnceAndUsesTheTimeThatItCanSpare(t *testing.T) {
 		{5 * time.Minute, 10 * s, 60_000},
 		{2 * s, 0, 3000},
 	} {
-		onNotice := func(work int) *pace.Pace { return pace.OnNotice(epoch, c.notice, work, 1) }
+		onNotice := func(work int) *pace.Pace { return pace.OnNotice(epoch, pace.Notice{Left: c.notice}, work) }
 		all := playAt(c.total, never, onNotice)
 		if all[0].at > s/10 || (all.last()-c.ends).Abs() > s/5 || c.ends > 0 && all.moved(0, c.ends/2) > c.total*55/100 {
 			t.Errorf("%+v: handoffs started from %v to %v, with %d moved at half time", c, all[0].at, all.last(), all.moved(0, c.ends/2))

@@ -149,7 +149,7 @@ func TestAWarnedGatewayAsksOnlyOneTargetInABurstThatItCanWaitOut(t *testing.T) {
 			d := New(t.Context(), g, slog.New(slog.DiscardHandler))
 			time.Sleep(known)
 			op, _ := d.Drain(t.Context(), Request{Deadline: 15 * time.Second, GoingDown: true})
-			if err := op.Err(); err != nil || op.Progress().Elapsed > 9100*time.Millisecond || waits && (g.asked.Load() > 1 || g.handed.Load() > 100) {
+			if err := op.Err(); err != nil || op.Progress().Elapsed > 7500*time.Millisecond || waits && (g.asked.Load() > 1 || g.handed.Load() > 100) {
 				t.Errorf("in a burst of %v it asked %d targets and moved %d; it ended after %v: %v", burst, g.asked.Load(), g.handed.Load(), op.Progress().Elapsed, err)
 			}
 		})
