@@ -77,7 +77,7 @@ func (n *Node) couldRelieve(o, w *worker) bool {
 
 // reachesAllOf needs w's own word, since no trial shows the harm: an idle client meets it only at its next request.
 func (w *worker) reachesAllOf(other *worker) bool {
-	return (w.checksBackends || !other.checksBackends) && !w.noBackend && w.routesMissed&other.routesReached == 0
+	return (w.checksBackends || !other.checksBackends) && !w.noBackend && other.routesReached&^w.routesReached == 0
 }
 
 func (n *Node) passSurplus(w, taker *worker, most int) bool {

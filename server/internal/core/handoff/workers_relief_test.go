@@ -31,6 +31,7 @@ func TestNothingIsPassedOnUnlessOneWorkerIsCrowdedAndAnotherIsFit(t *testing.T) 
 
 		"the other reaches no backend": events{isCrowded, Backends{Worker: 2, Checked: true}},
 		"the other has yet to check":   events{isCrowded, reachesBoth(1)},
+		"the other lacks a route":      events{isCrowded, reachesBoth(1), Backends{Worker: 2, Checked: true, Reached: true, RoutesReached: 1}},
 		"the other misses a route":     events{isCrowded, reachesBoth(1), Backends{Worker: 2, Checked: true, Reached: true, RoutesReached: 1, RoutesMissed: 2}},
 	} {
 		n := newNode(0)
