@@ -147,14 +147,17 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [H65: a backend that hung during a large upload was never timed out](H65-a-backend-that-hangs-in-an-upload.md)
 - [H66: one of several keepalived masters could not be drained](H66-a-master-that-claims-last.md)
 - [H68: a drain gave up by a list of gateways that was 6 s old](H68-a-stale-list-of-targets.md)
+- [J1b: a response with no length passes for whole though its backend died in it](J1b-a-response-with-no-marked-end.md)
 - [J1: an answer that was cut between two events left a silent gap](J1-an-answer-with-no-marked-end.md)
 - [J2: a backend's crash dropped messages that had never been sent to it](J2-later-messages-after-a-crash.md)
+- [J3b: `--evict` gave up what a server on an open port had yet to read](J3b-evicting-an-open-ports-last-input.md)
 - [J3: `--evict` dropped a stream that its client had ended](J3-evicting-an-ended-stream.md)
 - [J4: a half-closed subscriber was closed by its backend's restart](J4-a-half-close-in-a-restart.md)
 - [J5: a subscriber heard nothing while it waited for a turn](J5-waiting-for-a-turn.md)
 - [J6: a reply overtook publications while the log was away](J6-a-reply-in-the-logs-outage.md)
 - [J7 and J8: a cut counted as idle](J7-a-cut-counted-as-idle.md)
 - [J9: a client that had half-closed escaped the limits](J9-a-closed-pair-escaped-the-limits.md)
+- [J10: after a restart in turn, an edge refused clients at 60% of its host's limit](J10-a-restart-in-turn-refused-clients.md)
 - [J11: a failed look-up found another domain's host](J11-a-failed-look-up-found-another-domain.md)
 - [J12: a name with both families was never read again](J12-a-dual-stack-name-was-never-followed.md)
 - [J13: one refused query dropped a family's addresses](J13-a-refused-query-dropped-a-family.md)
@@ -257,6 +260,8 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [M1: a cession filled the gate's map of flows, and ended the agent](M1-a-full-map-ended-the-agent.md)
 - [M2: a share of a million buckets hung its successors](M2-many-buckets-hung-the-successors.md)
 - [M3: closed sockets filled the agent](M3-sweeps-fell-behind.md)
+- [M4: ended connections lengthened the freeze](M4-ended-connections-lengthened-the-freeze.md)
+- [M5: giving back ran out of time](M5-giving-back-ran-out-of-time.md)
 - [M6: planners without the store kept a failover waiting](M6-planners-without-the-store.md)
 - [N13: a store that answers reads, and takes no writes](N13-health-is-a-write.md)
 - [N14: files and lists as people save and type them](N14-files-as-they-are-saved.md)
@@ -281,12 +286,15 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [R1: a drain exited 0 when resumed handlers closed after a second](R1-a-timer-said-served.md)
 - [R2: a failure after `Close` was not reported](R2-closing-first-hid-a-loss.md)
 - [R3: a release that said goodbye to each arrival passed for a good one](R3-a-goodbye-counted-as-serving.md)
+- [R4b: a drain succeeded though nobody had taken up its connections](R4b-a-commit-that-nobody-acknowledged.md)
+- [R4c: a drain said that a port was unserved when it was not](R4c-a-port-that-was-served-again.md)
 - [R4: a new agent's blank answer was taken for a good one](R4-a-new-agents-blank-answer.md)
 - [R5: `Retire` returned nil though another gateway had cut its clients off](R5-retire-and-a-loan.md)
 - [R6 and R7: buckets went back to a release that cut their clients off](R6-R7-what-returned-to-a-bad-release.md)
 - [R8: a rebalance went on after clients were cut off](R8-a-rebalance-went-on.md)
 - [R9, R10, R14 and R15: a loan lacked rules that a drain has](R9-R10-R14-R15-loans-that-lost-their-way.md)
 - [R16: a roll passed gateways that distrusted their only backend](R16-a-lone-backends-tls-went-unchecked.md)
+- [R17: a roll filled gateways whose firewall stopped only their legs](R17-a-firewall-that-stopped-only-legs.md)
 - [S1: a client could forge `Resumed`](S1-forged-resumed.md)
 - [S2: a health check answered itself for ever](S2-health-check-loop.md)
 - [S3: strangers used up descriptors](S3-silent-strangers.md)
@@ -345,6 +353,10 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [T36: a floor of the simulation lay at its usual count](T36-a-floor-at-its-usual-count.md)
 - [T37: a full worker's loans took the descriptor of a leg](T37-loans-filled-a-full-workers-table.md)
 - [T39: a test failed in a guest five minutes after its boot](T39-a-guest-five-minutes-after-its-boot.md)
+- [T40: a test's connection finished before its last moves](T40-a-connection-that-finished-before-its-move.md)
+- [T41: closed connections vouched for a bad release](T41-closed-connections-vouched-for-a-bad-release.md)
+- [T42: a stalled move blamed a sound target, and a dry run passed one over](T42-a-stalled-move-blamed-its-target.md)
+- [T43: five tests that needed their cores](T43-five-tests-that-needed-their-cores.md)
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
 - [U3: clients wait for seconds in the roll of 500](U3-the-roll-of-500.md)
 - [U4: the audit starved its own clients](U4-the-audit-starved-itself.md)
@@ -500,6 +512,9 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [Z14: `relay dead` took no report for a report of silence](Z14-no-report-was-taken-for-silence.md)
 - [Z15: removing a front that was cut off stalled every client](Z15-removing-a-front-that-was-cut-off.md)
 - [Z16 and Z17: members of the store that a command did not see](Z16-members-that-the-command-did-not-see.md)
+- [Z17b: two members at one peer port on one host counted as one](Z17b-two-members-at-one-port.md)
+- [Z18: a record that had rotted on one member was believed](Z18-a-rotten-record-was-believed.md)
+- [Z20: an old disk undid a drain whose order had missed the store](Z20-an-order-that-missed-the-store.md)
 - [Z21 and Z22: certificates were read in part](Z21-certificates-were-read-in-part.md)
 - [A writer that heeded its backlog filled its socket far past the buffer](a-backlog-that-ratcheted.md)
 - [A guest ran a breakpoint that was gone](a-breakpoint-that-was-gone.md)

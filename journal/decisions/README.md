@@ -92,6 +92,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Overload](overload.md)
 - [Batch size and pace](pace.md)
 - [Parked connections](parked-connections.md)
+- [Pausing tests, to find those that fail by chance](pausing-tests.md)
 - [Priming: teaching a new socket what the old one knew](priming.md)
 - [A proxy that keeps nothing upstream](proxy.md)
 - [The proxy at scale](proxy-at-scale.md)
@@ -113,6 +114,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Slow links](slow-links.md)
 - [Smaller handoffs, and shorter batches](smaller-handoffs.md)
 - [How old is a socket, after the agent has restarted?](socket-ages.md)
+- [What a drain does with the time that it can spare](spare-time.md)
 - [Splitting the agent](splitting-the-agent.md)
 - [Spreading successors](spreading-successors.md)
 - [Sending the fronts only what changed](steering-changes.md)
@@ -122,7 +124,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Testing that Relay fails static](testing-fail-static.md)
 - [The application's share of a move](the-applications-share-of-a-move.md)
 - [The middle of a handoff: flat snapshots, one event, and a pool](the-middle-of-a-handoff.md)
+- [The source's loop, and what grows with a gateway](the-sources-loop.md)
 - [How many handoffs run at once](the-window.md)
+- [The workers' share of a dense drain](the-workers-share-of-a-dense-drain.md)
 - [How a Tidewater subscriber resumes](tidewater-resume.md)
 - [Our own record layer behind crypto/tls](tls-record-layer.md)
 - [Draining at shutdown](units.md)

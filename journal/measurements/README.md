@@ -4,6 +4,7 @@ These are runs of past builds. [The documents](../../docs/measurements.md) have 
 
 <!-- Written by scripts/index-journal.sh. -->
 
+- [A million on one gateway, with the source, the targets and the clients apart](a-million-on-separate-machines.md)
 - [A sixth of the fleet at once](a-sixth-at-once.md)
 - [The baseline](baseline.md)
 - [Four ways to empty a gateway](comparison/README.md)
@@ -12,6 +13,7 @@ These are runs of past builds. [The documents](../../docs/measurements.md) have 
 - [The figures that were published with 0.2.0](figures-up-to-0.2.0.md)
 - [500 gateways on separate machines](five-hundred-on-separate-machines.md)
 - [The speed of each interface](interfaces.md)
+- [Nine of 48 gateways, warned in a burst](nine-of-48.md)
 - [Peek, birth and late closes, on 32 cores](peek-and-birth-on-32-cores.md)
 - [Rolling 500 gateways on one machine](scale.md)
 - [Simulating 30 million connections](scale-simulation.md)
