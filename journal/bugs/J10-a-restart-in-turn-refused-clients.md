@@ -24,6 +24,7 @@ It hurries no handshake, waits for handoffs and their trials, and leaves no coun
 
 **A bug that it caused.** A tester, a model, started a second edge with a wrong backend beside one that had 270 idle HTTP clients. It was given 73, and each got a 503 for its next request. The trial saw nothing, since none spoke in it.
 A taker must now have said that it reaches whatever the crowded one does.
+**J10b is open:** a backend that accepts connections and fails `check-http` counts as reached, so the same tester's 73 clients got its 500s. We kept the fix, since J10 followed every restart in turn near the limit, and this needs a bad backend too.
 
 **Tests.** `workers_relief_test.go`, and `TestAnEdgeAtItsLimitPassesPairsToAnotherOfItsHost` on a fleet.
 The simulation's workers are never crowded. With every other one made so by a patch, 5,000 schedules had 1,228 such transfers, and broke no rule.

@@ -31,4 +31,4 @@ So any rule cuts the first or passes the second. A client that connects straight
 
 The proxy could pass such a response on with no chunks, and so not vouch for its end. That was not built. Clients take that end for whole as well, and each would lose its connection.
 
-Nobody else has read this argument, so J1b stays a known issue, and is not yet a limit.
+A second reader, a model, agreed for responses that are passed through. For held streams the second patch does remove the harm, so that part is a trade-off, and J1b stays a known issue.

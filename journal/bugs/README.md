@@ -536,6 +536,7 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [A step of the log's clock could double a retry](a-step-of-the-clock-expired-ids.md)
 - [A storm of side copies](a-storm-of-side-copies.md)
 - [A worker's reason had no bound](a-workers-reason-had-no-bound.md)
+- [A drain's spare time ran into the second half of its notice](b2-2-spare-time-ran-into-the-second-half.md)
 - [Cause 1: a connection that had been reset could not move](cause-1-connections-that-have-ended.md)
 - [Cause 2: the proxy guessed whether the backend had acted](cause-2-guessing-whether-the-backend-acted.md)
 - [Cause 3: one order across a client's channels, and places found by a clock](cause-3-one-order-across-channels.md)

@@ -88,7 +88,7 @@ We thought of giving a target up at its first late vote. At 3% of votes late, ha
 | captured on eight clients' links: connections seen to change their sender; with two at once | 9,140; 0 | 6,668; 0 |
 
 Each time the unanswered were all on one client machine of the 40, and were no likelier to have moved. In the second run that machine had had every answer until the traffic ended, and it retransmitted four million segments.
-We read it as the collapse of its tunnel under the last `PING`s, which we had seen at a smaller size. It is not proved, and its stalls are not in the table. Logins were not counted, but no session changed.
+We read it as the collapse of its tunnel under the last `PING`s, which we had seen at a smaller size. It is not proved, and [a later run](a-million-on-separate-machines.md#the-pings-that-had-no-answer-at-full-size) drew as many retransmissions from the clients' exit alone. Its stalls are not in the table. Logins were not counted, but no session changed.
 
 ## What stands in the way
 

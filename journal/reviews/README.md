@@ -18,6 +18,7 @@ These are checks of the promises, and readings of changed tests and of the docum
 - [The tests that lanes and streams changed](changed-tests-of-lanes-and-streams.md)
 - [Tests that changed with a front's neighbours and with T33](changed-tests-of-the-last-fixes.md)
 - [Changed tests of the proxy, the handshakes and the restored ones](changed-tests-of-the-proxy.md)
+- [Tests that changed with the work on speed, and the fixes beside it](changed-tests-of-the-speed-work.md)
 - [Tests that changed with wire 5 and the fixes beside it](changed-tests-of-wire-5.md)
 - [Documents that disagreed](documents-that-disagreed.md)
 - [Eased tests, restored](eased-tests-restored.md)

@@ -149,14 +149,16 @@ func TestAnExchangeMovesAfterEveryByte(t *testing.T) {
 				s.move()
 			}
 		}
-		const head, body = "PUT / HTTP/1.1|Host: a|Transfer-Encoding: chunked|", "1|a|1|b|0|A: b||"
+		const head = "PUT / HTTP/1.1|Host: a|Transfer-Encoding: chunked|"
 		const response = "HTTP/1.1 100 Go||HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|ab|0|A: b||"
 		client := s.dial()
 		dribble(client, head)
 		s.say(client, "|")
 		backend := s.accept()
-		dribble(client, body)
-		s.hear(backend, head+"@|"+body)
+		dribble(client, "2|a") // chunks are passed on as they are read
+		s.hear(backend, head+"@|1|a|")
+		dribble(client, "b|0|A: b||")
+		s.hear(backend, "1|b|0|A: b||")
 		dribble(backend, response)
 		s.hear(client, response)
 		s.say(client, get("/"))
