@@ -50,7 +50,6 @@ The guests run the package's own unit, and only a squeezed one shows its weight.
 
 - **A favoured guest did not come first.** Linux shares a core out by session, so QEMU's niceness counted only against the test's own clients, and not against the lab's daemons or a compiler. QEMU now has a session of its own, with that niceness.
   In a run of CI the test's four cores are locked against every other stage's tests, by reading. Compilers are not confined.
-- **`relay doctor` failed in the guest,** since its own handshakes used up a peer's 3 s while the workers filled the processor. The test now runs it with the agent's weight. Its checks and limits are the same.
 - **A starved worker with no agent warned at every try,** and tried again after 5 ms. It took any attempt of over 200 ms for a link that had lasted, even a refusal. The test is `TestASlowRefusalIsNoLinkThatLasted`.
 - **`TestTenThousandMoves` ran two cases in one guest,** and at about a quarter of a core that outlasted the ten minutes which end a hung test. Each case is now a test, and took 113 to 169 s at a third of a core.
 
@@ -61,7 +60,8 @@ The guests run the package's own unit, and only a squeezed one shows its weight.
 | `TestUpgradingTheKernel`, before | a half | passed in 664 s |
 | its drains alone, before | a third | failed as in CI |
 | with the fix, before the guest had its own session | a third, less what compilers took | both runs failed in their last minute: the doctor, and the probe below |
-| with all of the above | a third | RUNS |
+| with all of the above | a third | passed |
+| with a weight for the doctor too | a third | passed once, and failed once in the doctor |
 | | a fifth | failed at its tenth drain, by the probe below |
 | `TestUpkeepUnderSystemd`, `TestPairsMoveToAndFromTheOldestKernel` and the four short ones | a third | each passed, once |
 | `TestSuites`, both kernels | about 0.28 | all passed but the ten thousand moves, and the one test after them in each guest that was powered off for it |
@@ -71,6 +71,7 @@ The guests run the package's own unit, and only a squeezed one shows its weight.
 - **`Nice=`** does nothing. Debian's kernels share a processor out by session first, and each service has its own.
 - **Sparing the emulator.** The guest's profile is flat: the largest item is telling the network card of a packet, at 13%. Its clock is the TSC, and its eBPF is compiled.
   `highres=off` left it 92% busy. So did turning off memory cgroups, PSI, auditing, AppArmor, hardened copies and random stack offsets all together.
+- **A weight for `relay doctor` too.** Beside compilers it once failed in the guest, since its own handshakes used up a peer's 3 s. With the agent's weight it failed once in four, since it kept a worker from answering for 0.5 s. So the test is as it was.
 - **Smaller handoffs** were not built. In the saturated guest even one with no connection took 0.1 to 1.2 s, so more of them would have taken longer.
 
 ## Cost
