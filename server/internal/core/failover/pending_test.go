@@ -38,6 +38,16 @@ func TestAReturningGatewayDoesNotWaitForAnHeirThatCannotCome(t *testing.T) {
 	m.expect(steering.Route{Kind: steering.Local, Epoch: 3})
 }
 
+// It is dealt nothing, so only giving way can end its return.
+func TestADrainedGatewayThatReturnsDoesNotWaitForAnHeirThatCannotCome(t *testing.T) {
+	m := returning(t)
+	m.store.Members.Gateways[1].Mode = fleet.Drained
+	m.run(10 * time.Second)
+	if m.store.Members.Gateways[1].Returning || len(m.store.Holdings[1].Claims) > 0 {
+		t.Errorf("it is %+v, and holds %+v", m.store.Members.Gateways[1], m.store.Holdings[1])
+	}
+}
+
 // gw3 was the target of bucket 1's commit, and the last owner of bucket 0. Bucket 1's successor has stopped between its two writes.
 func TestASourceThatKeepsItsClaimStillResetsItsDeadTargetsOtherClients(t *testing.T) {
 	m := newMember(t, 2)
