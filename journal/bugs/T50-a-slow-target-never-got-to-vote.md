@@ -60,8 +60,8 @@ The guests run the package's own unit, and only a squeezed one shows its weight.
 | `TestUpgradingTheKernel`, before | a half | passed in 664 s |
 | its drains alone, before | a third | failed as in CI |
 | with the fix, before the guest had its own session | a third, less what compilers took | both runs failed in their last minute: the doctor, and the probe below |
-| with all of the above | a third | passed |
-| with a weight for the doctor too | a third | passed once, and failed once in the doctor |
+| with all of the above | a third | passed three times of three, with the doctor run 16 times in the last two |
+| with a weight for the doctor too | a third | passed once, and failed once in the doctor; it failed so at full speed too |
 | | a fifth | failed at its tenth drain, by the probe below |
 | `TestUpkeepUnderSystemd`, `TestPairsMoveToAndFromTheOldestKernel` and the four short ones | a third | each passed, once |
 | `TestSuites`, both kernels | about 0.28 | all passed but the ten thousand moves, and the one test after them in each guest that was powered off for it |
@@ -71,7 +71,7 @@ The guests run the package's own unit, and only a squeezed one shows its weight.
 - **`Nice=`** does nothing. Debian's kernels share a processor out by session first, and each service has its own.
 - **Sparing the emulator.** The guest's profile is flat: the largest item is telling the network card of a packet, at 13%. Its clock is the TSC, and its eBPF is compiled.
   `highres=off` left it 92% busy. So did turning off memory cgroups, PSI, auditing, AppArmor, hardened copies and random stack offsets all together.
-- **A weight for `relay doctor` too.** Beside compilers it once failed in the guest, since its own handshakes used up a peer's 3 s. With the agent's weight it failed once in four, since it kept a worker from answering for 0.5 s. So the test is as it was.
+- **A weight for `relay doctor` too.** Beside compilers it once failed in the guest, since its own handshakes used up a peer's 3 s. With the agent's weight it failed twice in six, since it kept a worker from answering for 0.5 s. So the test is as it was.
 - **Smaller handoffs** were not built. In the saturated guest even one with no connection took 0.1 to 1.2 s, so more of them would have taken longer.
 
 ## Cost

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -38,11 +39,20 @@ func (s *socket) mute(local netip.Addr) {
 // unmute works on a socket of either family, muted or not.
 func (s *socket) unmute() { s.write(ipPolicy, nil) }
 
-func (s *socket) probeMute() error {
-	// Opening this makes the kernel load the module.
+var loadingXFRM sync.Mutex
+
+// loadXFRM opens a socket that makes the kernel load the module. Only the first to do so waits
+// for that: the module offers such sockets before it takes policies. So callers take turns.
+func loadXFRM() {
+	loadingXFRM.Lock()
+	defer loadingXFRM.Unlock()
 	if handle, err := netlink.NewHandle(unix.NETLINK_XFRM); err == nil {
 		handle.Close()
 	}
+}
+
+func (s *socket) probeMute() error {
+	loadXFRM()
 	if s.mute(netip.IPv4Unspecified()); s.err != nil {
 		return fmt.Errorf("moving sockets needs the module xfrm_user: %w", s.err)
 	}
