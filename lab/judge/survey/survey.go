@@ -38,7 +38,7 @@ type Sockets map[capture.Flow]Socket
 // A Gateway is what a survey found.
 type Gateway struct {
 	Sockets Sockets
-	// Handoffs names the handoff that each socket is in, unless that has aborted or is active.
+	// Handoffs names the handoff that each socket is in, unless that has aborted.
 	Handoffs map[capture.Flow]uint64
 	// Owns reports whether a flow's bucket was the gateway's, or in a handoff of its.
 	Owns        func(capture.Flow) bool
@@ -140,7 +140,7 @@ func handoffs(sockets Sockets, gate datapath.View, layout steering.Layout) map[c
 	for flow, socket := range sockets {
 		f := steering.NewFlow(flow.Client, flow.Server)
 		if route := routeOf(gate, f, layout.Bucket(f)); route.Kind == steering.InHandoff && socket.Standing != Ended {
-			if record := gate.Records[route.Slot]; record.Phase != steering.Free && record.Phase != steering.Aborted && record.Phase != steering.Active {
+			if record := gate.Records[route.Slot]; record.Phase != steering.Free && record.Phase != steering.Aborted {
 				ids[flow] = record.ID
 			}
 		}

@@ -55,7 +55,7 @@ func (b *AgentBug) Twist(action handoff.Action) ([]handoff.Action, []handoff.Eve
 		if a.Phase == steering.Committed {
 			b.committed = a.Slot
 		} else if a.Phase == steering.Frozen && (planted == NoFence || planted == SlowNoFence) {
-			action = handoff.SetPhase{Slot: a.Slot, Phase: steering.Aborted}
+			action = handoff.SetPhase{Slot: a.Slot, Phase: steering.Active} // as open as Aborted, after which a source may send
 		} else if a.Phase == steering.Frozen && planted == NoFreeze {
 			return nil, nil
 		} else if a.Phase == steering.Active && planted == StuckBucket && len(b.adopting) > 0 && !b.stuck {
