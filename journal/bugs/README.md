@@ -357,7 +357,10 @@ Each entry says how a bug showed, and what its cause, its fix and its test are. 
 - [T41: closed connections vouched for a bad release](T41-closed-connections-vouched-for-a-bad-release.md)
 - [T42: a stalled move blamed a sound target, and a dry run passed one over](T42-a-stalled-move-blamed-its-target.md)
 - [T43: five tests that needed their cores](T43-five-tests-that-needed-their-cores.md)
+- [T44: the fault that exposes a missing fence could not see one](T44-a-pause-that-could-not-see-its-bug.md)
 - [T50: a slow target never got a vote through](T50-a-slow-target-never-got-to-vote.md)
+- [T51: a probe met a module that was half loaded](T51-a-module-that-was-half-loaded.md)
+- [T52: a drain waited for a target with no room for routes](T52-a-drain-and-a-full-map-of-routes.md)
 - [U2: the judge took a late `PUB` for a repeat](U2-a-pub-outlives-its-connection.md)
 - [U3: clients wait for seconds in the roll of 500](U3-the-roll-of-500.md)
 - [U4: the audit starved its own clients](U4-the-audit-starved-itself.md)

@@ -20,6 +20,7 @@ These are runs of past builds. [The documents](../../docs/measurements.md) have 
 - [A fleet on separate machines](separate-machines.md)
 - [60,000 on separate machines, and an hour's run](separate-machines-2.md)
 - [What a worker spends, and why a burst stalls](serving-in-a-burst.md)
+- [The work on speed, against its targets](speed-against-its-targets.md)
 - [The handoff's first step, on 32 cores](step-one-on-32-cores.md)
 - [The speed targets, measured](targets.md)
 - [The speed targets, on the harder load](targets-2.md)

@@ -67,6 +67,8 @@ In both, the worst delay came as all nine made their first small move at the sam
 
 In the first, the second burst came at 4 s, and two fifths of the clients had to move in it. Expect that on a quiet machine too, where the last two runs above would have met it.
 
+[Later runs of that pace](speed-against-its-targets.md), in turn with `6ddb613d`, stayed under 200 ms.
+
 ## One large gateway
 
 These are single runs. The bench's flags are `--notice 15s` for 60,000, and `--load dense` for 200,000.

@@ -23,5 +23,6 @@ A model that made none of these changes read the difference of every changed or 
 ## As strict, or stricter
 
 The expected failures of M4, M5, M1b and R4b are now ordinary tests, with the same checks or more. `TestTinyMaps` has its two waits back. The tables of `http1` no longer demand `Connection: close` for chunks or a small body, which is the fix of J40.
+`TestASourceThatIsNotFencedIsCaught` is unchanged, but [its planted bug is now visible to its fault](../bugs/T44-a-pause-that-could-not-see-its-bug.md). Another model read that. The judge and its demand are the same, and only `pause-source` uses the survey's handoffs.
 One mutation outlived its test once M1b was fixed, since the planner then reached the same end by another way. It has a new test, of a drained gateway, which that reader did not see.
 The rest changed only in their set-up, arguments or helpers.
